@@ -1,9 +1,10 @@
 """A block whose last write is acknowledged, and on both running replicas, becomes unreadable in read-only mode.
 
 Three of six voters are down, and replica B has rebooted and resumed read-only. The first gateway stores the last
-write again, and crashes when that rewrite has reached C but not B. With CONTROL=1, it has reached both. Needs root.
+write again, and crashes while that rewrite can reach C but not B. With CONTROL=1, it has reached both. Needs root.
 """
 
+import select
 import time
 
 from history_support import BLOCK_SIZE, READ, log_message, run_in_namespaces, wait_until
@@ -26,10 +27,10 @@ def run_test():
     if not IS_CONTROL:
         fleet.set_cut("data", ["g1"], [fleet.replica_b], is_one_way=True, match="ip length > 4000")
     first_reader.send_request(READ, fleet.block_index * BLOCK_SIZE, BLOCK_SIZE)
-    # Only the rewrite goes to this standby.
-    assert wait_until(lambda: LAST_WRITE in fleet.scan_disks([fleet.standby_c])[1].get((0, index), {}), 20), (
-        "g1 did not store the block again"
-    )
+    # Only the rewrite goes to this standby. A gateway may withhold it until B has stored it.
+    is_rewritten = wait_until(lambda: LAST_WRITE in fleet.scan_disks([fleet.standby_c])[1].get((0, index), {}), 20)
+    assert is_rewritten or not IS_CONTROL, "g1 did not store the block again"
+    assert is_rewritten or not select.select([first_reader.socket], [], [], 0)[0], "g1 needed no rewrite"
     time.sleep(0.5)  # The journal entry follows the data.
     fleet.stop_processes(["g1"])
     assert read_block(second_reader, fleet.block_index) == INITIAL_WRITE, "the shard serves no other block"

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/disk_evidence.h"
+#include "replication/epoch.h"
 #include "replication/replication.pb.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
@@ -25,9 +26,47 @@ class DiskCopyTest : public testing::Test {
   void SetUp() override {
     ASSERT_OK(write_value(1));
     cluster_.advance_time(20s);
-    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
-    for (const auto& replica : config.replicas()) replicas_.push_back(&cluster_.get_server(replica.server().name()));
-    for (const auto& standby : config.standbys()) standby_ = &cluster_.get_server(standby.server().name());
+    config_ = cluster_.get_pool_layout(pool_id_).shards(0);
+    for (const auto& replica : config_.replicas()) replicas_.push_back(&cluster_.get_server(replica.server().name()));
+    for (const auto& standby : config_.standbys()) standby_ = &cluster_.get_server(standby.server().name());
+  }
+
+  // As another gateway that knows of no resumption. One of version 0.4.0 omits the field.
+  Result<proto::FenceRequest::Response> send_fence(const proto::ShardMember& member, uint64_t epoch,
+                                                   bool has_resumptions) {
+    proto::FenceRequest request;
+    request.set_grant_id(member.grant_id());
+    *request.mutable_config() = config_;
+    request.set_volume_id(1);
+    request.set_epoch(epoch);
+    request.set_owner_id(1);
+    if (has_resumptions) request.mutable_resumptions();
+    return cluster_.run_task(cluster_.get_admin_endpoint().call(member.server().address(), request));
+  }
+
+  void confirm_first_replica_without_links() {
+    cluster_.get_network().partition({&replicas_[0]->get_process()}, {&replicas_[1]->get_process()});
+    reboot_server(*replicas_[0]);
+    ASSERT_TRUE(cluster_.wait_until([&] { return replicas_[0]->is_serving(); }, 5s));
+    ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  }
+
+  // Whether the first two replicas grant the same epoch to a gateway of version 0.4.0.
+  bool can_old_gateway_fence() {
+    uint64_t epoch = replication::get_base_epoch(config_.number());
+    for (int attempt_count = 0; attempt_count < 30; ++attempt_count) {
+      cluster_.advance_time(1s);
+      const uint64_t proposed_epoch = epoch + 1;
+      int grant_count = 0;
+      for (const int index : {0, 1}) {
+        const auto response = send_fence(config_.replicas(index), proposed_epoch, false);
+        if (!response.ok()) continue;
+        epoch = std::max(epoch, response->epoch());
+        grant_count += response->is_granted() ? 1 : 0;
+      }
+      if (grant_count == 2) return true;
+    }
+    return false;
   }
 
   Status write_value(uint8_t value) { return cluster_.write_block(pool_id_, 0, make_block(value)); }
@@ -114,6 +153,7 @@ class DiskCopyTest : public testing::Test {
 
   LoadedCluster cluster_;
   PoolId pool_id_;
+  proto::ShardConfig config_;
   std::vector<SimulatedServer*> replicas_;
   SimulatedServer* standby_ = nullptr;
   std::optional<SimulatedServer> clone_;
@@ -255,7 +295,6 @@ class ResumedCopy : public TwoCopies, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     TwoCopies::SetUp();
-    config_ = cluster_.get_pool_layout(pool_id_).shards(0);
     stop_voters_outside_the_shard(3);
     switch_host(*replicas_[0]);
     if (GetParam()) ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
@@ -263,21 +302,6 @@ class ResumedCopy : public TwoCopies, public testing::WithParamInterface<bool> {
     write_to_replicas_only(2);
     replicas_[1]->crash();
   }
-
-  // As another gateway that knows of no resumption. One of version 0.4.0 omits the field.
-  Result<proto::FenceRequest::Response> send_fence(const proto::ShardMember& member, uint64_t epoch,
-                                                   bool has_resumptions) {
-    proto::FenceRequest request;
-    request.set_grant_id(member.grant_id());
-    *request.mutable_config() = config_;
-    request.set_volume_id(1);
-    request.set_epoch(epoch);
-    request.set_owner_id(1);
-    if (has_resumptions) request.mutable_resumptions();
-    return cluster_.run_task(cluster_.get_admin_endpoint().call(member.server().address(), request));
-  }
-
-  proto::ShardConfig config_;
 };
 
 INSTANTIATE_TEST_SUITE_P(Confirmation, ResumedCopy, testing::Bool());
@@ -527,10 +551,35 @@ TEST_F(ThreeServers, ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk) {
 
 TEST_F(ThreeServers, ConfirmedReplicaServesWithoutALinkToAPeer) {
   replicas_[2]->crash();
-  cluster_.get_network().partition({&replicas_[0]->get_process()}, {&replicas_[1]->get_process()});
-  reboot_server(*replicas_[0]);
-  ASSERT_TRUE(cluster_.wait_until([&] { return replicas_[0]->is_serving(); }, 5s));
-  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(ThreeServers, ConfirmedReplicaServesAnOldGatewayWithoutALinkToAPeer) {
+  replicas_[2]->crash();
+  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
+  EXPECT_TRUE(can_old_gateway_fence());
+}
+
+TEST_F(ThreeServers, ConfirmedReplicaServesNoOldGatewayTogetherWithASupersededDisk) {
+  replicas_[2]->crash();
+  // The first replica records that a copy of the second has resumed.
+  proto::ExchangeConfigRequest request;
+  request.set_grant_id(config_.replicas(0).grant_id());
+  *request.mutable_config() = config_;
+  proto::Resumptions::Entry& entry = *request.mutable_resumptions()->add_entries();
+  entry.set_grant_id(config_.replicas(1).grant_id());
+  entry.set_epoch(replication::get_next_generation(replication::get_base_epoch(config_.number())));
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin_endpoint().call(config_.replicas(0).server().address(), request)));
+  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
+  EXPECT_FALSE(can_old_gateway_fence());
+}
+
+TEST_F(TwoCopies, KnownIssueOldGatewayNeedsALinkBetweenTheReplicas) {
+  stop_voters_outside_the_shard(3);
+  standby_->crash();
+  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_old_gateway_fence()), "can_old_gateway_fence");
   EXPECT_EQ(read_value(), 1);
 }
 

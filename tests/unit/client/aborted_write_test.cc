@@ -481,6 +481,25 @@ TEST_P(DeposedWriter, SendsItsWriteAgainUnlessTheOtherGatewayHasWrittenTheBlock)
   EXPECT_EQ(read_block(other, 0), GetParam() ? 3 : 2);
 }
 
+class PartlyStoredWrite : public ShardFixture, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Holder, PartlyStoredWrite, testing::Range<size_t>(0, 4));
+
+TEST_P(PartlyStoredWrite, SucceedsAfterTheSettlementOfAReaderThatReachesEveryMember) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  ASSERT_OK(write_blocks(writer, 0, 1));
+  std::vector<size_t> other_indices{0, 1, 2, 3};
+  std::erase(other_indices, GetParam());
+  const simulation::PartitionId partition = cut_links(writer, other_indices);
+  start_write(writer, 0, 2);
+  simulation.advance_time(200ms);
+  ASSERT_THAT(read_block(add_gateway(), 0), testing::AnyOf(1, 2));
+  simulation.get_network().heal(partition);
+  ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
+  EXPECT_OK(*writer.started_write_status);
+  EXPECT_EQ(read_block(writer, 0), 2);
+}
+
 using KnownIssueOfDeposedWriter = ShardFixture;
 
 TEST_F(KnownIssueOfDeposedWriter, SecondSettlementOfAReaderClosesTheConnection) {

@@ -26,7 +26,7 @@
   with a write on only a majority, its last copy may wait for the next owner.
 - **Left open:** requests still failed in simulation in two cases. One is a queue of a minute or more together with a restart or a
   second gateway. The other is two gateways on servers that run for 1 ms every 3 s. On real processes, `measure_overload.py`
-  had no error at 1 ms per second, and 1,135 at 1 ms per 3 s (one run each, on a loaded host). A gateway on a slow link can also
-  lose its connection beside a reader on a second gateway (`slow_gateway_link_closes_connection`), as it did before; no fix was tried.
+  had no error at 1 ms per second, and 1,135 at 1 ms per 3 s (one run each, on a loaded host). A gateway on a slow link could also
+  [lose its connection](bug-slow-gateway-link-closes-connection.md) beside a reader on a second gateway.
 - **Tests:** `Saturation`, `SaturationWithoutQuorum`, `RequestQueue.WritesOfOneBlockDoNotTimeOutWhileEarlierOnesComplete`,
   `tests/reproductions/slow_link_amplifies_writes.py`.

@@ -23,20 +23,21 @@ constexpr Duration kRetryPollInterval = 50ms;
 
 // Returns the contents of a prefix of `blocks`. A long prefix of zeros is returned whole.
 Task<Result<BlockContents>> read_prefix(Ownership& ownership, BlockRange blocks, const ExtentList& long_trims,
-                                        RequestOptions options) {
+                                        MemberSet minority_holders, RequestOptions options) {
   if (const Extent trim = replication::find_extent(long_trims, blocks.begin); trim.version != Version{}) {
     co_return BlockContents{{{trim.blocks.intersect(blocks), trim.version, /*is_zero=*/true}}};
   }
   if (blocks.size() > store::kMaxTransferBlocks) {
     Result<BlockContents> contents =
-        co_await QuorumRead(ownership, blocks, QuorumRead::Mode::kVersionsOnly, options).read_contents();
+        co_await QuorumRead(ownership, blocks, QuorumRead::Mode::kVersionsOnly, options, minority_holders)
+            .read_contents();
     if (!contents.ok()) co_return contents;
     ExtentList& extents = contents->extents;
     extents.erase(std::ranges::find_if_not(extents, &Extent::is_zero), extents.end());
     if (!extents.empty()) co_return contents;
     blocks.end = blocks.begin + store::kMaxTransferBlocks;
   }
-  co_return co_await QuorumRead(ownership, blocks, QuorumRead::Mode::kData, options).read_contents();
+  co_return co_await QuorumRead(ownership, blocks, QuorumRead::Mode::kData, options, minority_holders).read_contents();
 }
 
 // Writes each run of zero extents as such, so that it takes no space.
@@ -84,6 +85,7 @@ struct UnsettledRanges {
   ExtentList long_trims;  // A part of `tail`.
   // The long trims that a read-only replica lacks. A read would find each of their blocks undecided.
   std::vector<BlockRange> undecided_ranges;
+  MemberSet minority_holders;
 };
 
 UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceResult& fence) {
@@ -96,6 +98,7 @@ UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceRes
   std::vector<BlockRange> void_ranges;
   ExtentList long_trims;
   std::vector<BlockRange> undecided_ranges;
+  MemberSet minority_holders;
   for (const replication::MergedExtent& extent : merge_highest_versions(kAllBlocks, tails)) {
     // Without a new seal, a version that a write quorum holds stays valid.
     const bool is_committed = (is_fence_complete && route.is_write_quorum(extent.holders)) ||
@@ -110,13 +113,14 @@ UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceRes
         continue;
       }
       tail.push_back(extent.blocks);
+      if (is_fence_complete && route.is_majority(~extent.holders)) minority_holders |= extent.holders;
       if (is_long_trim && !commit_state.aborts_any_block({extent.version, extent.blocks})) {
         long_trims.push_back(extent);
       }
     }
   }
   return {merge_overlapping_ranges(std::move(tail)), merge_overlapping_ranges(std::move(void_ranges)),
-          std::move(long_trims), std::move(undecided_ranges)};
+          std::move(long_trims), std::move(undecided_ranges), minority_holders};
 }
 
 }  // namespace
@@ -125,8 +129,9 @@ Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult
   const Runtime& runtime = ownership->get_runtime();
   if (sent_writes_.empty()) own_epochs_.clear();
   own_epochs_.insert(ownership->get_epoch());
-  auto [ranges, void_ranges, long_trims, undecided_ranges] = list_unsettled_ranges(*ownership, fence);
+  auto [ranges, void_ranges, long_trims, undecided_ranges, minority_holders] = list_unsettled_ranges(*ownership, fence);
   long_trims_ = std::move(long_trims);
+  minority_holders_ = minority_holders;
   SealPlan plan{.complete_versions = find_complete_versions(*ownership), .tail_ranges = ranges};
   std::ranges::copy(undecided_ranges, std::back_inserter(plan.tail_ranges));
   std::ranges::sort(plan.tail_ranges);
@@ -226,7 +231,8 @@ Task<Status> Settlement::settle_range(const OwnershipPtr& ownership, BlockRange 
         continue;
       }
     }
-    const Result<BlockContents> contents = co_await read_prefix(*ownership, blocks, long_trims_, options);
+    const Result<BlockContents> contents =
+        co_await read_prefix(*ownership, blocks, long_trims_, minority_holders_, options);
     if (absl::IsUnavailable(contents.status()) || absl::IsDataLoss(contents.status())) {
       co_return co_await settle_unreadable_range(ownership, blocks, should_rewrite, stop_time);
     }

@@ -60,6 +60,9 @@ class Settlement {
   std::vector<BlockRange> deferred_ranges_;
   // Those in the tail take effect. A read quorum without their holders would have all their blocks stored again.
   ExtentList long_trims_;
+  // They have versions that a read quorum could miss, and that no seal will abort. If the previous contents replaced
+  // such a version, its gateway would take those for a competing write.
+  MemberSet minority_holders_;
   std::set<uint64_t> own_epochs_;  // Since the oldest tracked write.
   SpaceShortage shortage_;
   bool has_failed_for_space_ = false;

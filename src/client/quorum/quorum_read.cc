@@ -20,6 +20,7 @@ using replication::ReplyStatus;
 
 // A member with a stalled disk reports its versions from memory, but never their data.
 constexpr Duration kHolderTimeout = 500ms;
+constexpr Duration kAwaitedMemberTimeout = 100ms;
 // A rewrite that does not fit stalls the shard, so reads request one that needs space no more often than this.
 constexpr Duration kSpaceRetryInterval = 20s;
 constexpr size_t kMaxConcurrentBlockReads = 16;
@@ -32,12 +33,14 @@ bool is_void_required(const MergedExtent& extent) { return (extent.holders & ext
 
 }  // namespace
 
-QuorumRead::QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options)
+QuorumRead::QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options,
+                       MemberSet awaited_members)
     : ownership_(ownership),
       route_(ownership.get_route()),
       blocks_(blocks),
       mode_(mode),
       options_(options),
+      awaited_members_(awaited_members),
       replies_(route_.get_members().size()),
       wakeup_(ownership),
       data_requests_(ownership, FrameType::kRead, blocks, options, wakeup_, this),
@@ -48,7 +51,8 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
   while (!ownership_.has_ended()) {
     // A retry avoids a member that reports versions whose data it cannot supply.
     const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members() | unreadable_;
-    if (required_.empty()) maybe_resolve_versions(timer);
+    if (awaited_members_.any()) update_awaited_members(timer);
+    if (required_.empty() && awaited_members_.none()) maybe_resolve_versions(timer);
     if (required_.empty() && newly_informed_.any()) co_return co_await read_again();
     // One bad block fails a member's read of the whole range, which must not expose void versions of the others.
     if (unreadable_.any() && blocks_.size() > 1 &&
@@ -275,6 +279,13 @@ void QuorumRead::request_versions(MemberSet late) {
       if (needs_all_versions_ ? !reported_[index] : !get_expected()[index]) probes_.send_request(index);
     }
   }
+}
+
+void QuorumRead::update_awaited_members(const HedgeTimer& timer) {
+  if (timer.get_elapsed_time() >= kAwaitedMemberTimeout) awaited_members_.reset();
+  awaited_members_ &= ~reported_ & ~route_.find_unresponsive(kAwaitedMemberTimeout);
+  for (const size_t index : MemberIndices(awaited_members_ & probes_.get_unsent())) probes_.send_request(index);
+  awaited_members_ &= probes_.get_pending();
 }
 
 bool QuorumRead::should_exclude_corrupt_holders(MemberSet late) const {

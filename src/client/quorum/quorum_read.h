@@ -25,8 +25,9 @@ class QuorumRead : private ReplyObserver {
     kAnyVersions,  // As kVersionsOnly, but returns a void version instead of asking further members.
   };
 
-  // `ownership` must outlive this object.
-  QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options);
+  // `ownership` must outlive this object. The read briefly waits for `awaited_members` beyond its quorum.
+  QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options,
+             MemberSet awaited_members = {});
 
   // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded or kDataLoss. Fails with
   // kUnavailable if a block is corrupt or hidden by a void version, and its other holders are unreachable; a later read
@@ -46,6 +47,7 @@ class QuorumRead : private ReplyObserver {
   [[nodiscard]] std::optional<size_t> find_data_source(const replication::MergedExtent& required, uint64_t block) const;
   void request_data(const HedgeTimer& timer, MemberSet late);
   void request_versions(MemberSet late);
+  void update_awaited_members(const HedgeTimer& timer);
   [[nodiscard]] bool should_exclude_corrupt_holders(MemberSet late) const;
   void retry_members(HedgeTimer& timer);
   [[nodiscard]] MemberSet get_pending() const { return data_requests_.get_pending() | probes_.get_pending(); }
@@ -55,6 +57,7 @@ class QuorumRead : private ReplyObserver {
   BlockRange blocks_;
   Mode mode_;
   RequestOptions options_;
+  MemberSet awaited_members_;
   absl::InlinedVector<store::BlockData, 4> replies_;  // By member index.
   MemberSet reported_;                                // Has an entry in replies_.
   MemberSet current_;                                 // Was current when it sent that entry.

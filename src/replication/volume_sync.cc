@@ -249,7 +249,6 @@ bool VolumeSync::can_mark_lost(const Extent& extent) const {
   const MemberSet omitted = sources_.get_omitted_members();
   const MemberSet leaving = (quorum.get_replicas() & ~quorum.get_next_replicas()) | quorum.get_former_members();
   const bool is_final = commit_state_.is_settled(extent.version) ||
-                        (view_.first_skipped == kMaxVersion && !commit_state_.is_void(extent.version)) ||
                         (omitted & ~quorum.select_by_disk_state(proto::ShardMember::REMOVED)).none();
   return omitted.none() || ((omitted & ~leaving).none() && is_final);
 }

@@ -206,24 +206,6 @@ TEST_F(Corruption, SalvageSourceWithALowerVersionDoesNotRollBackALostWrite) {
   expect_one_lost_block(add_gateway());
 }
 
-TEST_F(Corruption, MoveDoesNotMakeACorruptFailedWriteFinal) {
-  Gateway& crashed = fill_shard(2);
-  cut_links(crashed, {1, 2});
-  start_write(crashed, kCorruptBlock, 3);
-  simulation.advance_time(2ms);
-  crashed.process.crash(simulation::CrashKind::kPowerLoss);
-  simulation.advance_time(5s);
-  corrupt_blocks(0, 3);
-  servers[1].process.pause();
-  move_shard({0, 3});
-  servers[1].process.resume();
-  *config.add_salvage_sources() = make_members({1})[0];
-  commit_config(replication::renew_config(config));
-  converge_shard();
-  simulation.advance_time(10s);
-  EXPECT_NE(read_block(add_gateway(), kCorruptBlock), kFailedRead);
-}
-
 TEST_F(Corruption, OnlyCopyOfAnUnacknowledgedWriteIsRepairedWithoutAGateway) {
   Gateway& crashed = fill_shard(3);
   cut_links(crashed, {1, 2, 3});

@@ -12,3 +12,6 @@
   The absent member may show that it was never acknowledged. A marker would have to record that, and the repair would need the
   disk state of each salvage source before it accepts an older version. This was not built. Without that record, a repair would roll back
   a write whose other holder is removed, which `Corruption.SalvageSourceWithALowerVersionDoesNotRollBackALostWrite` forbids.
+- **Failed attempt** (commit 240fa8de, reverted): a marker for every unsettled version that is not void, with the absent member as a
+  salvage source. The script passed, and so did the client's existing tests. A new test in that commit showed a loss: if the corrupt write had
+  failed, its block stayed unreadable after the absent replica returned with the acknowledged contents. A move that waits is less harmful.

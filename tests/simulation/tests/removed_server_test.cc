@@ -35,6 +35,13 @@ class RemovedReplicas : public testing::Test {
     EXPECT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
   }
 
+  void set_drain_of_survivors(bool is_draining) {
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      if (std::ranges::count(replicas_, &server) > 0) continue;
+      ASSERT_OK(cluster_.run_task(cluster_.get_admin().set_drain(server.get_name(), is_draining)));
+    }
+  }
+
   bool has_event(std::string_view text) {
     return std::ranges::any_of(cluster_.run_task(cluster_.get_admin().list_pool_events("db")).value(),
                                [&](const auto& event) { return event.message().find(text) != std::string::npos; });
@@ -64,10 +71,7 @@ TEST_F(RemovedReplicas, AreCopiedBeforeTheyExit) {
 }
 
 TEST_F(RemovedReplicas, AreNoLossToAcceptWhileTheyRun) {
-  for (SimulatedServer& server : cluster_.get_servers()) {
-    if (std::ranges::count(replicas_, &server) == 0)
-      ASSERT_OK(cluster_.run_task(cluster_.get_admin().set_drain(server.get_name(), true)));
-  }
+  set_drain_of_survivors(true);
   cluster_.get_network().heal_all();
   for (SimulatedServer* replica : replicas_) replica->get_tasks().spawn(replica->get_instance()->wait_for_repairs());
   cluster_.advance_time(1min);
@@ -76,6 +80,22 @@ TEST_F(RemovedReplicas, AreNoLossToAcceptWhileTheyRun) {
   for (SimulatedServer* replica : replicas_) replica->crash();
   EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 30s));
   EXPECT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
+}
+
+TEST_F(RemovedReplicas, CancelAnAcceptedLossThatWaitsForRoom) {
+  set_drain_of_survivors(true);
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "wait for a new replica", 30s));
+  cluster_.get_network().heal_all();
+  for (SimulatedServer* replica : replicas_) replica->get_tasks().spawn(replica->get_instance()->wait_for_repairs());
+  cluster_.advance_time(1min);
+  set_drain_of_survivors(false);
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_HEALTHY, "", 2min));
+  for (SimulatedServer* replica : replicas_) replica->crash();
+  cluster_.refresh_join_addresses();
+  cluster_.add_gateway();
+  EXPECT_TRUE(cluster_.read_block(pool_id_, 0, 1).value_or(Block()) == make_block(2));
+  EXPECT_FALSE(has_event("continues with the data that remains"));
 }
 
 TEST_F(RemovedReplicas, KeepTheirDataAndAreReportedAfterAnAcceptedLoss) {

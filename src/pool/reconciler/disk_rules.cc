@@ -112,7 +112,7 @@ void record_disk_states(ShardEditor& editor) {
       const ShardMember::DiskState observed = observe_disk(editor.get_observations(), member, recorded);
       if (observed != recorded) changes[GrantId{member.grant_id()}] = observed;
       const MemberView& view = editor.get_observations().members.at(get_server_id(member.server()));
-      const bool is_replaced = view.peer.is_replaced || (member.is_replaced() && !view.is_reachable());
+      const bool is_replaced = view.peer.is_disk_lost || (member.is_replaced() && !view.is_reachable());
       if (is_replaced != member.is_replaced()) replacements[GrantId{member.grant_id()}] = is_replaced;
     }
   }

@@ -151,6 +151,27 @@ class StateWithHiddenBlock : public testing::Test {
 
 TEST_F(StateWithHiddenBlock, IsUnavailable) { expect_unavailable_until_return(); }
 
+TEST_F(StateWithHiddenBlock, WaitsBesideANamesakeOfTheAbsentReplica) {
+  server::ServerOptions options = absent_.get_options();
+  options.listen_address = "namesake:7000";
+  options.host_id = ~options.host_id;
+  options.join_addresses = {holder_.get_options().listen_address};
+  SimulatedServer namesake(cluster_.get_simulation(), options, ServerHardware());
+  namesake.start();
+  cluster_.advance_time(30s);
+  EXPECT_FALSE(cluster_.read_block(pool_id_, 0, 2).ok());
+  namesake.crash();
+  absent_.start();
+  EXPECT_EQ(cluster_.read_block(pool_id_, 0, 2).value_or(Block()), make_block(1));
+}
+
+TEST_F(StateWithHiddenBlock, DoesNotWaitForAReplacedDisk) {
+  absent_.get_device().restore_image({});
+  absent_.start();
+  cluster_.advance_time(30s);
+  EXPECT_OK(cluster_.read_block(pool_id_, 0, 2));
+}
+
 TEST_F(StateWithHiddenBlock, IsUnavailableWithoutAManager) {
   for (SimulatedServer& server : cluster_.get_servers()) {
     if (&server != &holder_ && &server != &standby_) server.crash();

@@ -35,9 +35,4 @@ in 3 too.
 The same holds for a voter, or a server without `/dev/shm`, with a `server confirm` in 1 and 3: that command must end the wait
 in 1.
 
-## Open
-
-An independent review noted that the proof does not cover hosts that differ only in their hardware. fedpool compares the address, the
-host name and `/etc/machine-id`, but not the identity of the device. That comparison was not built: a disk that is copied to a new
-device during a reboot would then wait as at a new address. `tests/reproductions/disk_copy_behind_partition.py` runs history 3
-with a second file as the copy, and is expected to fail.
+The proof does not cover hosts whose storage differs, which are [told apart](bug-disk-copy-behind-partition.md).

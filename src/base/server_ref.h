@@ -30,6 +30,11 @@ inline bool has_same_address_and_host(const proto::ServerRef& left, const proto:
          (left.host_id() == right.host_id() || left.host_id() == 0 || right.host_id() == 0);
 }
 
+// If false, the two ran on different storage, and so perhaps on two hosts that have the same address and identifier.
+inline bool has_same_disk_copy(const proto::ServerRef& left, const proto::ServerRef& right) {
+  return left.disk_copy_id() == right.disk_copy_id() || left.disk_copy_id() == 0 || right.disk_copy_id() == 0;
+}
+
 // Whether `successor` is the server `former` with another disk. A namesake on another host may be a new server, beside
 // which the disk of `former` is intact.
 inline bool has_replaced_disk(const proto::ServerRef& successor, const proto::ServerRef& former) {

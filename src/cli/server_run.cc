@@ -13,6 +13,7 @@
 #include "cli/local_addresses.h"
 #include "cli/server_device.h"
 #include "cli/service_manager.h"
+#include "cli/storage_identity.h"
 #include "runtime/condition.h"
 #include "runtime/emulated_device.h"
 #include "server/server.h"
@@ -141,6 +142,7 @@ Status run_server(const Arguments& given_arguments) {
     scope.spawn(follow_slowdown_file(runtime, emulated_device, *profile, arguments.get_text("--slowdown-file")));
   }
   std::error_code path_error;
+  const std::filesystem::path device_path = std::filesystem::canonical(get_device_path(arguments), path_error);
   const server::ServerOptions options{.name = get_server_name(arguments),
                                       .rack = arguments.get_text("--rack"),
                                       .listen_address = arguments.get_text("--listen"),
@@ -151,8 +153,9 @@ Status run_server(const Arguments& given_arguments) {
                                       .memory_limit_bytes = arguments.get_number("--memory-limit"),
                                       .encrypts_local_links = endpoint_options->encrypts_local_links,
                                       .uses_unix_links = endpoint_options->uses_unix_links,
-                                      .device_path = std::filesystem::canonical(get_device_path(arguments), path_error),
-                                      .host_id = compute_host_id()};
+                                      .device_path = device_path,
+                                      .host_id = compute_host_id(),
+                                      .storage_checksum = compute_storage_checksum(device_path)};
   return runtime.run(
       serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, std::move(termination)));
 }

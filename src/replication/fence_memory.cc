@@ -48,10 +48,12 @@ bool FenceMemory::may_resume(const proto::ShardMember& member) const {
   return slots_.contains(GrantId{member.grant_id()}) && has_rack_of(member) && has_writes_of(member);
 }
 
-// At another address, this process may run on a clone of the disk, beside the original.
+// At another address or on other storage, this process may run on a clone of the disk, beside the original.
 bool FenceMemory::may_resume_after_reboot(const proto::ShardMember& member) const {
-  return (has_same_address_and_host(member.server(), server_) || has_writes_of(member)) &&
-         member.disk_state() != proto::ShardMember::REMOVED && !is_suspended(member) && !evidence_.is_rolled_back();
+  const bool is_original =
+      has_same_address_and_host(member.server(), server_) && has_same_disk_copy(member.server(), server_);
+  return (is_original || has_writes_of(member)) && member.disk_state() != proto::ShardMember::REMOVED &&
+         !is_suspended(member) && !evidence_.is_rolled_back();
 }
 
 bool FenceMemory::has_writes_of(const proto::ShardMember& member) const { return continues_member(evidence_, member); }

@@ -19,10 +19,11 @@ constexpr int kMinHistoryLength = 2;
 constexpr Duration kExitTimeout = 500ms;
 constexpr Duration kExitPollInterval = 10ms;
 // Indices in the HostMemory. The incarnation is zero if no process has run since the boot. The memory of the server
-// has only the incarnation.
+// has only the incarnation and the identifier of the disk copy.
 constexpr size_t kIncarnationIndex = 0;
 constexpr size_t kPositionIndex = 1;
 constexpr size_t kVerdictIndex = 2;
+constexpr size_t kDiskCopyIndex = 3;
 
 enum Verdict : uint64_t { kUnknown, kConfirmed, kRolledBack };
 
@@ -69,7 +70,7 @@ bool lacks_mirrored_commit(const HostMemory& memory, const proto::DiskHistory& h
 }  // namespace
 
 Task<> DiskWitness::start(Runtime& runtime, store::Store& store, std::string device_path, Address address,
-                          uint32_t host_id, Incarnation incarnation) {
+                          uint32_t host_id, uint32_t storage_checksum, Incarnation incarnation) {
   const uint64_t server_id = to_number(store.get_server_id());
   memory_key_ = server_id ^ uint64_t { compute_crc32c(to_bytes(device_path)) } << 32;
   memory_ = runtime.open_host_memory(memory_key_);
@@ -104,6 +105,7 @@ Task<> DiskWitness::start(Runtime& runtime, store::Store& store, std::string dev
                                             : 1);
   history_.set_is_truncated(previous.is_truncated());
   truncate_history(history_, kMaxHistoryLength);
+  update_disk_copy_id(storage_checksum);
   update_evidence();
   store.mirror_position(&memory[kPositionIndex]);
   const Status status = co_await save_history(store, history_);
@@ -129,6 +131,18 @@ bool DiskWitness::is_latest_on_host(const proto::DiskHistory& history) const {
   if (latest_at_path == 0 || !server_memory_ || !is_incarnation_continued(history, latest_at_path)) return false;
   const uint64_t latest_on_host = (*server_memory_)[kIncarnationIndex];
   return latest_on_host == 0 || is_incarnation_continued(history, latest_on_host);
+}
+
+// Copies on one host share an identifier, because its memory vouches only for the one that ran last.
+void DiskWitness::update_disk_copy_id(uint32_t storage_checksum) {
+  if (storage_checksum != 0 && storage_checksum != history_.storage_checksum()) {
+    history_.set_storage_checksum(storage_checksum);
+    history_.set_disk_copy_id(storage_checksum);
+  }
+  if (!server_memory_) return;
+  uint64_t& mirrored_id = (*server_memory_)[kDiskCopyIndex];
+  if (mirrored_id == 0) mirrored_id = history_.disk_copy_id();
+  history_.set_disk_copy_id(mirrored_id);
 }
 
 void DiskWitness::update_evidence() {

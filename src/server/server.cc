@@ -83,13 +83,14 @@ class StorageServer final : public Server {
     // A start that cannot listen must not enter the history. This also waits for the exit of a predecessor.
     FEDPOOL_CO_RETURN_IF_ERROR(runtime_.get_network().listen(options_.listen_address, [](auto&&...) {}).status());
     co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, options_.host_id,
-                            incarnation_);
+                            options_.storage_checksum, incarnation_);
     unnamed_gateways_.emplace(*store_, options_.secret, is_first_start_);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
     ref_.set_address(options_.advertised_address);
     ref_.set_host_id(options_.host_id);
+    ref_.set_disk_copy_id(witness_.get_disk_copy_id());
     // There is no suspension point from here on, so no peer sees a server with only some of its methods.
     FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane());
     co_return start_control_plane();

@@ -40,6 +40,7 @@ struct ServerOptions {
   bool uses_unix_links = false;       // See rpc::EndpointOptions.
   std::string device_path;            // A copy of the disk at another path has no evidence from the original.
   uint32_t host_id = 0;               // See proto::ServerRef.
+  uint32_t storage_checksum = 0;      // Identifies what stores the disk, and differs for a copy. 0 if unknown.
   // Called at most once, from the event loop, after a device write or sync has failed or if another server has the
   // name. The caller must then destroy the server, and may do so inside the callback.
   std::function<void(const Status&)> handle_fatal_error;

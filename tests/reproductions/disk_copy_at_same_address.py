@@ -27,7 +27,18 @@ class TwoHostFleet(RelocatingFleet):
         return {"preexec_fn": mount_private_shared_memory} if name in self.data_directories else {}
 
 
-def main(fleet_class=TwoHostFleet):
+class IdenticalStorageFleet(TwoHostFleet):
+    """Both hosts report the same storage identity, because each runs its data file in the same directory."""
+
+    def copy_data_directory(self, name):
+        super().copy_data_directory(name)
+        self.saved_directory, self.data_directories[name] = self.data_directories[name], f"{self.directory}/{name}"
+
+    def restore_original(self, name):
+        os.rename(f"{self.saved_directory}/device", f"{self.data_directories.pop(name)}/device")
+
+
+def main(fleet_class=IdenticalStorageFleet):
     # Both hosts need the disks, so they cannot be in /dev/shm.
     os.environ.setdefault("DISK_ROOT", "/var/tmp")
     fleet = fleet_class(rack_count=8, servers_per_rack=1, capacity="8GiB")
@@ -55,7 +66,7 @@ def main(fleet_class=TwoHostFleet):
     log_message(f"B stores {len(find_holders(fleet, [replica_b], 2))} of {len(offsets)} acknowledged writes")
 
     fleet.stop_processes([replica_a, replica_b])
-    del fleet.data_directories[replica_a]
+    fleet.restore_original(replica_a)
     if IS_CONTROL:
         fleet.erase_host_memory([replica_a])
     fleet.start_servers([replica_a])

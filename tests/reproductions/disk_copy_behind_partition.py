@@ -1,8 +1,9 @@
 """A server returns from its original disk beside a replica that never heard of its copy, and they return old data.
 
 The pool has three copies, on A, B and C. C is stopped. A copy of A's disk starts at A's address with a separate
-/dev/shm, as on another host with the same name and machine identifier, and acknowledges writes. Everything stops, and
-only C and the original of A start again. Needs root. With CONTROL=1, the first host of A reboots.
+/dev/shm, as on another host with the same name and machine identifier, and a client writes. Everything stops, and
+only C and the original of A start again. No acknowledged write may be missing, and the pool must recover once all run.
+Needs root. With CONTROL=1, the first host of A reboots.
 """
 
 import os
@@ -32,7 +33,12 @@ def main():
     fleet.copy_data_directory(replica_a)
     fleet.start_servers([replica_a])
     handle = connect_volume(fleet.start_gateway("g1"), "p")
-    require_condition(set(send_requests(handle, "write", 2, offsets).values()) == {"ok"}, "the second writes failed")
+    write_results = send_requests(handle, "write", 2, offsets)
+    acknowledged_offsets = [offset for offset in offsets if write_results[offset] == "ok"]
+    log_message(f"{len(acknowledged_offsets)} of {len(offsets)} writes were acknowledged")
+    if len(acknowledged_offsets) < len(offsets):
+        reasons = str(fleet.get_pool("p")["reasons"])
+        require_condition("may be a clone" in reasons, f"the second writes failed with {reasons=}")
 
     fleet.stop_processes(["g1", *(name for name in fleet.servers if name != replica_c)])
     del fleet.data_directories[replica_a]
@@ -40,9 +46,13 @@ def main():
         fleet.erase_host_memory([replica_a])
     fleet.start_servers([replica_a, replica_c])
     fleet.send_signal(["g0"], signal.SIGCONT)
-    results = classify_blocks(idle_handle, offsets)
+    results = classify_blocks(idle_handle, acknowledged_offsets)
     log_message("expected: no previous value; got:", results)
-    return not {"previous_value", "wrong_data"} & set(results)
+    if {"previous_value", "wrong_data"} & set(results):
+        return False
+    fleet.start_servers([name for name in fleet.servers if name not in (replica_a, replica_c)])
+    fleet.wait_until_healthy(["p"], 60)
+    return all(set(send_requests(idle_handle, kind, 3, offsets).values()) == {"ok"} for kind in ("write", "read"))
 
 
 run_main(main)

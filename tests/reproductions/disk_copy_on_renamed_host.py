@@ -3,7 +3,7 @@
 import ctypes
 import socket
 
-from disk_copy_at_same_address import TwoHostFleet, main, mount_private_shared_memory
+from disk_copy_at_same_address import IdenticalStorageFleet, main, mount_private_shared_memory
 
 from replication_support import require_condition, run_main
 
@@ -16,7 +16,7 @@ def enter_second_host():
     socket.sethostname("second-host")
 
 
-class RenamedHostFleet(TwoHostFleet):
+class RenamedHostFleet(IdenticalStorageFleet):
     def get_process_options(self, name):
         return {"preexec_fn": enter_second_host} if name in self.data_directories else {}
 

@@ -17,7 +17,6 @@ import time
 from history_support import (
     BLOCK_SIZE,
     READ,
-    WORK_DIRECTORY,
     WRITE,
     Fleet,
     NbdClient,
@@ -84,7 +83,7 @@ def write_through_disk_copy():
     absent_voters = [name for name in pool["voters"] if name not in pool["members"] + pool["standbys"]][:3]
     fleet.stop_processes([*absent_voters, replica_a])
 
-    disk_path = f"{WORK_DIRECTORY}/{replica_a}"
+    disk_path = fleet.get_data_file(replica_a)  # The same directory gives the copy the same storage identity.
     original_paths = [disk_path, *fleet.memory_files.pop(replica_a)]
     for path in original_paths:
         os.rename(path, path + ".original")

@@ -28,7 +28,10 @@ bool has_writes_of(const MemberView& view, const proto::ShardMember& member) {
 
 // Whether the process of `view` may run on a copy of the disk, while the original runs at the address of `member`.
 bool may_be_clone(const MemberView& view, const proto::ShardMember& member) {
-  return !has_same_address_and_host(view.peer.server, member.server()) &&
+  // A confirmation asserts that the disk is no copy, although its storage reports another identity.
+  const bool is_same_copy = has_same_disk_copy(view.peer.server, member.server()) ||
+                            (view.disk_evidence && view.disk_evidence->is_confirmed());
+  return (!is_same_copy || !has_same_address_and_host(view.peer.server, member.server())) &&
          view.peer.incarnation != Incarnation{member.incarnation()} && !has_writes_of(view, member);
 }
 

@@ -119,7 +119,8 @@ class ShardFleet(Fleet):
         self.set_paused([name], False)
 
     def restore_disk(self, name):
-        run_shell(f"rm -r {WORK_DIRECTORY}/{name} && mv {WORK_DIRECTORY}/{name}.copy {WORK_DIRECTORY}/{name}")
+        """Keeps the data directory, so that the old disk has the storage identity of the original."""
+        run_shell(f"cd {WORK_DIRECTORY} && mv {name}.copy/* {name} && rmdir {name}.copy")
 
     def list_resumptions(self):
         """Returns {shard index: whether the latest resumption of replica_b was read-only}."""

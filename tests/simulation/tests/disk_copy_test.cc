@@ -78,6 +78,13 @@ class DiskCopyTest : public testing::Test {
     start_server(server);
   }
 
+  // Restarts the process on the same host, and waits until the shard's config names it.
+  void restart_on_storage(SimulatedServer& server, uint32_t storage_checksum) {
+    server.get_options().storage_checksum = storage_checksum;
+    restart_at_path(server, "");
+    ASSERT_TRUE(wait_for_convergence());
+  }
+
   // Starts a new server with the name and rack of `absent`.
   void start_namesake(SimulatedServer& absent, SimulatedServer& contact) {
     server::ServerOptions options = absent.get_options();
@@ -209,6 +216,16 @@ TEST_F(TwoCopies, CopyThatTakesTheAddressOnAnotherHostDoesNotResume) {
   reboot_server(*replicas_[0]);
   cluster_.advance_time(20s);
   ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  cluster_.advance_time(20s);
+  standby_->crash();
+  EXPECT_FALSE(write_value(2).ok());
+}
+
+TEST_F(TwoCopies, CopyOnOtherStorageOfAnIdenticalHostDoesNotResume) {
+  restart_on_storage(*replicas_[0], 1);
+  stop_voters_outside_the_shard(3);
+  replicas_[0]->get_options().storage_checksum = 2;
+  switch_host(*replicas_[0]);
   cluster_.advance_time(20s);
   standby_->crash();
   EXPECT_FALSE(write_value(2).ok());
@@ -374,6 +391,49 @@ TEST_F(ThreeCopies, NamesakesOfASilentMajorityPermitNoUnforcedDeletion) {
   cluster_.advance_time(1min);
   EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)),
               has_error(absl::StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
+}
+
+TEST_F(ThreeCopies, CopyOnOtherStorageOfAnIdenticalHostWaitsForTheOtherReplicas) {
+  restart_on_storage(*replicas_[0], 1);
+  replicas_[1]->crash();
+  replicas_[0]->get_options().storage_checksum = 2;
+  switch_host(*replicas_[0]);
+  cluster_.advance_time(10s);
+  restart_at_path(*replicas_[0], "");
+  EXPECT_FALSE(write_value(2).ok());
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("on other storage")));
+  start_server(*replicas_[1]);
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_OK(write_value(3));
+}
+
+TEST_F(ThreeCopies, ConfirmationEndsTheWaitOfStorageWithANewIdentity) {
+  restart_on_storage(*replicas_[0], 1);
+  replicas_[1]->crash();
+  replicas_[0]->get_options().storage_checksum = 2;
+  reboot_server(*replicas_[0]);
+  cluster_.advance_time(10s);
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  EXPECT_OK(write_value(2));
+}
+
+TEST_F(ThreeCopies, RebootAfterAMoveWithinTheHostIsNoCopy) {
+  restart_on_storage(*replicas_[0], 1);
+  restart_on_storage(*replicas_[0], 2);
+  replicas_[1]->crash();
+  reboot_server(*replicas_[0]);
+  EXPECT_OK(write_value(2));
+}
+
+TEST_F(ThreeCopies, AllServersMoveToOtherStorageInOneReboot) {
+  for (SimulatedServer& server : cluster_.get_servers()) restart_on_storage(server, 1);
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    server.crash(CrashKind::kPowerLoss);
+    server.get_options().storage_checksum = 2;
+  }
+  for (SimulatedServer& server : cluster_.get_servers()) server.start();
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_EQ(read_value(), 1);
 }
 
 TEST_F(ThreeCopies, DetectsACloneThatIsAdmittedAtOnce) {

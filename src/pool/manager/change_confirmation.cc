@@ -134,7 +134,8 @@ Task<ServerIds> poll_members(ManagerContext& context, uint64_t awaited_revision,
 Task<bool> are_all_replicas_stopped(const ManagerContext& context) {
   std::vector<Address> addresses;
   for (const auto& [server_id, member] : context.observations.members) {
-    if (member.is_gone() || !context.observations.shard_index.has_replica(server_id)) continue;
+    if (member.peer.is_removed || member.peer.is_disk_lost) continue;
+    if (!context.observations.shard_index.has_replica(server_id)) continue;
     if (!member.is_silent()) co_return false;
     addresses.push_back(member.peer.server.address());
   }

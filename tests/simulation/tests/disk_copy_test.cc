@@ -393,6 +393,17 @@ TEST_F(ThreeCopies, NamesakesOfASilentMajorityPermitNoUnforcedDeletion) {
               has_error(absl::StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
 }
 
+TEST_F(ThreeCopies, NamesakesOfAllReplicasPermitNoUnforcedPoolDeletion) {
+  cluster_.get_network().isolate({&replicas_[0]->get_process(), &replicas_[1]->get_process()});
+  for (const size_t index : {0, 1}) start_namesake(*replicas_[index], *standby_);
+  cluster_.advance_time(1min);
+  cluster_.get_network().isolate({&replicas_[2]->get_process()});
+  start_namesake(*replicas_[2], *standby_);
+  cluster_.advance_time(1min);
+  EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_pool("db")),
+              has_error(absl::StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
+}
+
 TEST_F(ThreeCopies, CopyOnOtherStorageOfAnIdenticalHostWaitsForTheOtherReplicas) {
   restart_on_storage(*replicas_[0], 1);
   replicas_[1]->crash();

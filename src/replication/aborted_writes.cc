@@ -20,7 +20,6 @@ AbortedWrites AbortedWrites::from_message(const proto::AbortedWrites& message) {
   if (values.empty() || values.size() % kValuesPerExtent != 0) return {kNoVersions};
   AbortedWrites writes{{{values[0], values[1]}, {values[0] + values[2], values[3]}}};
   writes.has_deferred_blocks = message.has_deferred_blocks();
-  writes.is_superseded = message.is_superseded();
   writes.last_rewrite = decode_object<Version>(to_bytes(message.last_rewrite()));
   uint64_t end = 0;
   for (int index = kValuesPerExtent; index < values.size(); index += kValuesPerExtent) {
@@ -34,7 +33,6 @@ AbortedWrites AbortedWrites::from_message(const proto::AbortedWrites& message) {
 proto::AbortedWrites AbortedWrites::to_message() const {
   proto::AbortedWrites message;
   message.set_has_deferred_blocks(has_deferred_blocks);
-  message.set_is_superseded(is_superseded);
   if (last_rewrite != Version{}) *message.mutable_last_rewrite() = to_text(get_object_bytes(last_rewrite));
   const auto add_values = [&](std::initializer_list<uint64_t> values) {
     message.mutable_values()->Add(values.begin(), values.end());
@@ -82,8 +80,7 @@ void merge_aborted_writes(std::vector<AbortedWrites>& list) {
     const auto search_end = list.rend() - ended_count;
     const auto earlier = std::find_if(list.rbegin(), search_end, [&](const AbortedWrites& other) {
       return writes.versions.after <= other.versions.through &&
-             (writes.reported.empty() ||
-              (writes.reported == other.reported && writes.is_superseded == other.is_superseded));
+             (writes.reported.empty() || writes.reported == other.reported);
     });
     if (earlier == search_end) {
       list.push_back(std::move(writes));

@@ -15,15 +15,11 @@ struct AbortedWrites {
   ExtentList reported;
   bool has_deferred_blocks = false;  // Some of `reported` was not stored again.
   Version last_rewrite;              // Of the settlement after that fence; zero if it stored nothing.
-  // `reported` is too coarse to show each failed write, but all its blocks were stored again on a write quorum. No
-  // version within `versions` is needed then, so all count as aborted.
-  bool is_superseded = false;
 
   // Returns a value that aborts nothing if `message` is malformed.
   static AbortedWrites from_message(const proto::AbortedWrites& message);
   [[nodiscard]] proto::AbortedWrites to_message() const;
 
-  // Ignores `is_superseded`.
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
   // Joins the closest extents of `reported` until at most `max_count` remain, which aborts fewer writes.
   void limit_extent_count(size_t max_count);

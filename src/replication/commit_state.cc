@@ -35,12 +35,6 @@ Version CommitState::skip_void_versions(Version version) const {
 }
 
 bool CommitState::aborts_any_block(VersionedRange write) const {
-  return std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
-    return writes.is_superseded ? writes.versions.contains(write.version) : writes.aborts_any_block(write);
-  });
-}
-
-bool CommitState::has_failed_block(VersionedRange write) const {
   return std::ranges::any_of(aborted_writes_,
                              [&](const AbortedWrites& writes) { return writes.aborts_any_block(write); });
 }
@@ -123,9 +117,7 @@ void CommitState::add_seal(VersionRange seal) {
 void CommitState::add_aborted_writes(AbortedWrites writes) {
   size_t max_count = kMaxReportedExtentCount;
   for (const AbortedWrites& other : aborted_writes_) max_count -= std::min(max_count, other.reported.size());
-  max_count = std::max(max_count, kMinExtentCountPerFence);
-  writes.is_superseded &= writes.reported.size() > max_count;
-  writes.limit_extent_count(max_count);
+  writes.limit_extent_count(std::max(max_count, kMinExtentCountPerFence));
   aborted_writes_.push_back(std::move(writes));
   normalize_seals();
 }

@@ -32,10 +32,8 @@ class CommitState {
   [[nodiscard]] bool is_committed(Version version) const {
     return store::get_committed_versions(watermark_).contains(version);
   }
-  // An aborted block of a write was never acknowledged or read, or else see AbortedWrites::is_superseded.
+  // An aborted block of a write was never acknowledged or read.
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
-  // The next two count only the first case.
-  [[nodiscard]] bool has_failed_block(VersionedRange write) const;
   [[nodiscard]] bool aborts_all_blocks(VersionedRange write) const;
   // Returns a nonempty prefix of `blocks` in which each block has the same aborted versions.
   [[nodiscard]] BlockRange find_uniform_prefix(BlockRange blocks) const;
@@ -66,7 +64,6 @@ class CommitState {
   // Requires that every version up to seal.after is settled or void.
   void add_seal(VersionRange seal);
   // Requires that each aborted version that a member has not overwritten is void, or below one of a majority.
-  // Keeps `writes.is_superseded` only if it has to join extents.
   void add_aborted_writes(AbortedWrites writes);
   // Requires that a majority has overwritten every void version up to `floor` that any member holds.
   void drop_seals(Version floor);

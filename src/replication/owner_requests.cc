@@ -86,19 +86,12 @@ void apply_watermark(const Member& member, VolumeState& state, const RequestHead
 }
 
 // Requires that the member knows every seal below `watermark`.
-void release_settled_writes(Member& member, VolumeId volume_id, Version watermark, const ExtentList& tail) {
+void release_settled_writes(Member& member, VolumeId volume_id, Version watermark) {
   const VolumeView view = member.get_view(volume_id);
-  // A superseded write needs no undo entry once its rewrite has arrived.
-  const auto is_skip_needed = [&](VersionedRange write) {
-    return view.commit_state.aborts_any_block(write) &&
-           (view.commit_state.has_failed_block(write) || std::ranges::any_of(tail, [&](const Extent& extent) {
-              return extent.blocks.overlaps(write.blocks) && view.commit_state.is_void(extent.version);
-            }));
-  };
   Version after;
   for (const VersionedRange write : view.list_uncommitted_writes()) {
     if (write.version > watermark) break;
-    if (!is_skip_needed(write) && !view.commit_state.may_be_deferred(write.version)) continue;
+    if (!view.commit_state.aborts_any_block(write) && !view.commit_state.may_be_deferred(write.version)) continue;
     view.store.release_versions(view.object_id, {after, {write.version.epoch, write.version.sequence - 1}});
     after = write.version;
   }
@@ -398,10 +391,9 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   FEDPOOL_CO_RETURN_IF_ERROR(co_await member.persist_seals(volume_id));
   // A sync may have started to store a version that is void from now on; it must be visible to the owner's first read.
   co_await member.wait_for_writes();
+  release_settled_writes(member, volume_id, decode_object<Version>(to_bytes(request.commit_state().watermark())));
   // Finds a new seal empty while few writes follow it, so that later fences need not search for its versions.
-  const Result<ExtentList> tail = co_await read_tail(member, volume_id, 0);
-  release_settled_writes(member, volume_id, decode_object<Version>(to_bytes(request.commit_state().watermark())),
-                         tail.value_or(ExtentList()));
+  (co_await read_tail(member, volume_id, 0)).IgnoreError();
   co_return proto::SealRequest::Response();
 }
 

@@ -60,9 +60,6 @@ void abort_minority_writes(CommitState& sealed, const Ownership& ownership, cons
   replication::AbortedWrites writes{
       {std::max(sealed.get_watermark(), get_last_sealed(sealed)), replication::get_epoch_start(ownership.get_epoch())}};
   writes.has_deferred_blocks = !plan.deferred_ranges.empty();
-  writes.is_superseded = fence.granted != ownership.get_route().get_all() && !writes.has_deferred_blocks &&
-                         sealed.get_incomplete_through() < writes.versions.through &&
-                         ownership.get_state().committed_versions.empty();
   if (ownership.get_write_count() > 0) writes.last_rewrite = {ownership.get_epoch(), ownership.get_write_count()};
   const replication::WriteHistory history(ownership.get_route());
   for (uint64_t block = 0; block < kAllBlocks.end;) {

@@ -427,6 +427,66 @@ TEST_F(AbortedWrite, SealWithoutItsListDoesNotRollBackADeferredWrite) {
   EXPECT_THAT(read_block(reader, kBlock), testing::AnyOf(2, kFailedRead));
 }
 
+TEST_F(AbortedWrite, SealOfALongTailHidesNoAcknowledgedWriteFromTheDeposedOwner) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  const simulation::PartitionId write_partition = cut_links(writer, {1});
+  commit_value(writer, 1);
+  // A new block that fits only on server 0 holds back the watermark.
+  const Buffer filler_data = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 7));
+  for (const size_t index : {1, 2, 3}) {
+    store::BlockWrite filler{{GrantId{}, volume_id}, {0, 1}, {1, 1}, filler_data, compute_block_checksums(filler_data)};
+    while (simulation.run_task(servers[index].instance->store->write_blocks(filler)).ok())
+      filler.blocks = {filler.blocks.end, filler.blocks.end + 1};
+  }
+  start_write(writer, 3, 5);
+  simulation.advance_time(5ms);
+  ASSERT_OK(write_blocks(writer, kBlock, 2));
+  simulation.get_network().reset_connections(writer.process);
+  simulation.get_network().heal(write_partition);
+  simulation.advance_time(1s);
+  ASSERT_EQ(read_block(writer, kProbeBlock), 1);
+  const uint64_t epoch = servers[0].instance->store->get_watermark({servers[0].grant_id, volume_id}).epoch;
+  for (const size_t index : {1, 2}) {
+    for (uint64_t block = 2; block < 600; block += 2) {
+      ASSERT_OK(simulation.run_task(servers[index].instance->store->write_blocks(
+          {{servers[index].grant_id, volume_id}, {block, block + 1}, {epoch, 100 + block}})));
+    }
+  }
+
+  // Server 1 answers the writer's read before the takeover.
+  cut_links(writer, {2, 3});
+  const simulation::PartitionId read_partition = cut_links(writer, {0});
+  std::optional<int> value;
+  writer.tasks.spawn([&]() -> Task<> {
+    const Result<Buffer> data = co_await writer.volume.read(kBlock * kBlockBytes, kBlockBytes);
+    value = data.ok() ? *data->data() : kFailedRead;
+  });
+  simulation.advance_time(50ms);
+  cut_links(writer, {1});
+  simulation.get_network().reset_connections(servers[2].process);
+  simulation.get_network().reset_connections(servers[3].process);
+  writer.process.pause();
+  Gateway& owner = add_gateway();
+  cut_links(owner, {0});
+  ASSERT_EQ(read_block(owner, kBlock), 2);
+
+  // Server 0 receives the seal without a fence, as in a synchronization, and then answers the read.
+  proto::SealRequest request;
+  request.set_grant_id(to_number(servers[0].grant_id));
+  request.set_volume_id(to_number(volume_id));
+  request.set_epoch(epoch);
+  ASSERT_TRUE(request.mutable_commit_state()->ParseFromString(
+      servers[1].instance->store->list_metadata("replication/seals/").at(0).second));
+  ASSERT_OK(simulation.run_task(add_gateway().endpoint->call(config.replicas(0).server().address(), request, 1s)));
+  simulation.get_network().heal(read_partition);
+  simulation.advance_time(3s);
+  writer.process.resume();
+  ASSERT_TRUE(simulation.wait_until([&] { return value.has_value(); }, 60s));
+  EXPECT_THAT(*value, testing::AnyOf(2, kFailedRead));
+}
+
 using KnownIssue = AbortedWrite;
 
 TEST_F(KnownIssue, FailedWriteInALongTailHidesItsBlock) {

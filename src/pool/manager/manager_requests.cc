@@ -31,8 +31,7 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observa
     if (command.shards_size() >= get_max_shards_per_command(observations)) break;
     if (!shard.has_config()) continue;
     const replication::ShardQuorum quorum(shard.config());
-    if (needs_operator(quorum, observations) && !has_removed_sources(quorum, observations) &&
-        accepted_shards.insert(shard.shard_index()).second) {
+    if (has_loss_to_accept(quorum, observations) && accepted_shards.insert(shard.shard_index()).second) {
       (*command.add_shards() = shard).set_is_loss_accepted(true);
     }
   }

@@ -97,6 +97,7 @@ struct Problem {
 
 struct Problems {
   Problem lost;
+  Problem with_accepted_loss;
   Problem on_removed_servers;
   Problem unconfirmed;
   Problem unreadable;
@@ -120,6 +121,8 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
   if (availability == ShardAvailability::kReadOnly) problems.unwritable.add_shard(shard, observations);
   if (availability == ShardAvailability::kLost && has_removed_sources(quorum, observations)) {
     problems.on_removed_servers.add_shard(shard, observations);
+  } else if (availability == ShardAvailability::kLost && shard.is_loss_accepted()) {
+    problems.with_accepted_loss.add_shard(shard, observations);
   } else if (availability > ShardAvailability::kReadOnly) {
     Problem& outage = availability == ShardAvailability::kLost          ? problems.lost
                       : availability == ShardAvailability::kUnconfirmed ? problems.unconfirmed
@@ -160,6 +163,8 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
   add_problem(problems.lost, proto::POOL_STATE_UNAVAILABLE,
               fmt::format("may have lost acknowledged writes: {}; `fedpool pool accept-loss` continues without them",
                           problems.lost.describe_servers("their disks are older than those writes")));
+  add_problem(problems.with_accepted_loss, proto::POOL_STATE_UNAVAILABLE,
+              "have an accepted loss, and wait for a new replica; " + describe_growth(problems.with_accepted_loss));
   add_problem(problems.unconfirmed, proto::POOL_STATE_UNAVAILABLE,
               fmt::format("cannot tell whether a rebooted server has an old disk: {}; {}",
                           problems.unconfirmed.describe_servers(), kConfirmationRemedy));

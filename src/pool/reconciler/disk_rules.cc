@@ -88,8 +88,10 @@ void maybe_unblock_outdated_survivors(ShardEditor& editor) {
   if (auto config = replication::accept_loss(editor.get_config())) editor.set_config(*std::move(config));
 }
 
+// The acceptance ends without effect if the removed servers return first, since they serve and acknowledge writes
+// again.
 void apply_accepted_loss(ShardEditor& editor) {
-  if (needs_operator(ShardQuorum(editor.get_config()), editor.get_observations())) {
+  if (has_loss_to_accept(ShardQuorum(editor.get_config()), editor.get_observations())) {
     std::optional<proto::ShardConfig> config = replication::accept_loss(editor.get_config());
     if (!config) return;  // update_replicas() acquires a replica first.
     FEDPOOL_COVER("pool.loss_accepted");

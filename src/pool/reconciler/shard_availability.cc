@@ -47,4 +47,8 @@ bool has_removed_sources(const ShardQuorum& quorum, const Observations& observat
   return sources.any() && quorum.is_sync_quorum(sources | observations.select_current(quorum));
 }
 
+bool has_loss_to_accept(const ShardQuorum& quorum, const Observations& observations) {
+  return needs_operator(quorum, observations) && !has_removed_sources(quorum, observations);
+}
+
 }  // namespace fedpool::pool

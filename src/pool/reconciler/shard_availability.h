@@ -24,5 +24,7 @@ bool needs_operator(const replication::ShardQuorum& quorum, const Observations& 
 
 // Whether removed servers that still run complete a majority, from which a repair gets every write.
 bool has_removed_sources(const replication::ShardQuorum& quorum, const Observations& observations);
+// Whether `pool accept-loss` applies to the shard.
+bool has_loss_to_accept(const replication::ShardQuorum& quorum, const Observations& observations);
 
 }  // namespace fedpool::pool

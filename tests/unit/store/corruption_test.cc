@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "store/format/journal_page.h"
 #include "store/journal/journal_writer.h"
 #include "unit/store/store_harness.h"
@@ -222,6 +224,50 @@ TEST_F(StoreCorruptionTest, OnlyCopiesUnderLoadNeedNoEmptyCommitAndSurviveDamage
       device.restore_image(image);
     }
   }
+}
+
+// See journal/bug-damaged-confirmation-rolls-back.md.
+TEST_F(StoreCorruptionTest, KnownIssueDamageToAnOnlyCopyAndItsInlineConfirmationRollsBack) {
+  device.get_options().min_latency = device.get_options().max_latency = 1ms;
+  ASSERT_OK(open({.uses_write_back = false}));
+  Version acknowledged;
+  Buffer acknowledged_data;
+  Condition durable(process);
+  TaskScope writers;
+  const auto write_block = [&](Version version) -> Task<> {
+    BlockWrite block_write = make_write({version.sequence, version.sequence + 1}, version);
+    block_write.is_only_copy = true;
+    block_write.handle_durable = [&] { durable.notify_all(); };
+    EXPECT_OK(co_await store->write_blocks(block_write));
+    acknowledged = version;
+    acknowledged_data = block_write.data;
+  };
+  const auto write_continuously = [&]() -> Task<> {
+    for (uint64_t sequence = 1;; co_await sleep_for(process, 100us)) {
+      writers.spawn(write_block({1, sequence++}));
+      co_await durable.wait();
+    }
+  };
+  writers.spawn(write_continuously());
+  ASSERT_TRUE(simulation.wait_until([&] { return acknowledged.sequence >= 10; }, 1s));
+  const simulation::DiskImage image = device.get_image();
+  writers.cancel_all();
+  crash();
+  device.restore_image(image);
+  std::map<uint64_t, std::vector<uint64_t>> tails_by_durable_position;
+  for (const uint64_t address : image.list_nonzero_blocks()) {
+    Buffer block = Buffer::allocate(kBlockBytes);
+    image.read_bytes(to_byte_count(address), {block.data(), block.size()});
+    if (const auto page = decode_page(block))
+      tails_by_durable_position[page->header.durable_position].push_back(address);
+    if (to_text(block) == to_text(acknowledged_data)) device.corrupt_bytes(to_byte_count(address), kBlockBytes);
+  }
+  const std::vector<uint64_t>& last_tails = tails_by_durable_position.rbegin()->second;
+  ASSERT_EQ(last_tails.size(), 1);
+  device.corrupt_bytes(to_byte_count(last_tails[0]), sizeof(PageHeader));
+  ASSERT_OK(open());
+  const bool is_rolled_back = store->get_used_bytes() < to_byte_count(acknowledged.sequence);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_rolled_back), "is_rolled_back");
 }
 
 TEST_F(StoreCorruptionTest, RepairsAnyOneJournalOrCheckpointBlock) {

@@ -24,7 +24,7 @@ constexpr size_t kBulkExtentDivisor = 4;
 constexpr size_t kExtentsPerClearedLeaf = 3;
 // This long after the last tail, another one confirms the commits, so that later damage is not taken for a torn write.
 constexpr Duration kConfirmationDelay = 250ms;
-constexpr Duration kMaxEmptyCommitDelay = 0ms;
+constexpr Duration kMaxEmptyCommitDelay = 10ms;
 
 }  // namespace
 
@@ -331,7 +331,7 @@ void CommitPipeline::write_commit(Commit& commit) {
   add_releases(commit);
   commit.layout = encoder_.encode_commit(commit.changes, options, writes_);
   commit.start_time = scheduler_.get_time();
-  if (commit.layout.uses_tail_slot()) confirming_number_ = commit.layout.confirmed_number.value_or(confirming_number_);
+  confirming_number_ = commit.layout.confirmed_number.value_or(confirming_number_);
   resolver_.attach_changes(commit.changes);
   commit.layout.needs_confirmation |= !commit.page_writes.empty();
   std::ranges::move(commit.page_writes, std::back_inserter(writes_));
@@ -384,7 +384,7 @@ void CommitPipeline::complete_commit(Commit& commit) {
     applied_changes_.push_back(
         {change.completion->needs_confirmation ? last_tearable_number_ : 0, std::move(change.completion)});
     awaited_number_ = std::max(awaited_number_, applied_changes_.back().commit_number);
-    if (applied_changes_.back().commit_number > slot_confirmed_number_) {
+    if (applied_changes_.back().commit_number > confirmed_number_) {
       applied_changes_.back().completion->is_awaiting_confirmation = true;
       applied_changes_.back().completion->finished.notify_all();
     }
@@ -413,7 +413,7 @@ void CommitPipeline::complete_tail(const CommitLayout& layout) {
 void CommitPipeline::finish_confirmed_changes() {
   for (; !applied_changes_.empty(); applied_changes_.pop_front()) {
     const auto& [commit_number, completion] = applied_changes_.front();
-    if (failure_.ok() && commit_number > slot_confirmed_number_) return;
+    if (failure_.ok() && commit_number > confirmed_number_) return;
     completion->is_awaiting_confirmation = false;
     completion->status = failure_;
     completion->finished.notify_all();

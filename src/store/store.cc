@@ -56,7 +56,7 @@ class DeviceStore final : public Store {
       const ByteSpan block = ByteSpan(write.data).subspan(to_byte_count(index), kBlockBytes);
       record.checksums.push_back(keyed_checksum_.compute_checksum(block, write.checksums[index]));
     }
-    return pipeline_.submit_change(std::move(record), std::move(write.data), /*needs_confirmation=*/true,
+    return pipeline_.submit_change(std::move(record), std::move(write.data), write.is_only_copy,
                                    std::move(write.handle_durable));
   }
 

@@ -242,6 +242,10 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
   deletion.set_is_forced(is_forced);
   const Status status = (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion)).status();
   if (!absl::IsUnavailable(status)) co_return translate_manager_status(status);
+  // The group may end before it has answered. Its manager frees the name only after the confirmation.
+  if (absl::IsNotFound((co_await directory_.find_pool_by_id(PoolId{pool->pool_id()})).status())) {
+    co_return absl::OkStatus();
+  }
   if (!is_forced) {
     co_return absl::UnavailableError(get_message(status) +
                                      "; if all of its voters are removed, delete it with --force");
@@ -262,6 +266,16 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
       fmt::format("the deletion of pool {} is recorded but not confirmed: a member that is not removed may serve its "
                   "data until it reaches the directory",
                   pool_name));
+}
+
+Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string pool_name, proto::LayoutSelection selection) {
+  Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, std::move(selection));
+  if (!absl::IsUnavailable(layout.status())) co_return layout;
+  const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
+  if (!pool.ok() || !(co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front().is_deleting()) {
+    co_return layout;
+  }
+  co_return absl::NotFoundError(fmt::format("the deletion of pool {} is recorded but not confirmed", pool_name));
 }
 
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
@@ -341,7 +355,7 @@ Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::str
   proto::LayoutSelection selection;
   selection.add_volume_names(volume_name);
   selection.set_omits_shards(true);
-  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, selection);
+  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
   if (!layout.ok()) co_return layout.status();
   const auto volume = std::ranges::find(layout->volumes(), volume_name, &proto::VolumeLayout::name);
   if (volume != layout->volumes().end()) co_return make_volume_info(*layout, *volume);
@@ -367,7 +381,7 @@ Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool
   proto::LayoutSelection selection;
   selection.set_has_all_volumes(true);
   selection.set_omits_shards(true);
-  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, selection);
+  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
   if (!layout.ok()) co_return layout.status();
   co_return make_volume_infos(*layout);
 }
@@ -380,6 +394,7 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
   std::vector<std::string> unconfirmed_names;
   for (const proto::PoolStatus& pool :
        co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.requests_confirmation = true})) {
+    if (pool.is_deleting()) continue;
     const bool has_volume_ids = pool.volumes().empty() || pool.volumes(0).volume_id() != 0;
     if (has_volume_ids && pool.is_confirmed() && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
       std::ranges::move(make_volume_infos(pool), std::back_inserter(listing.volumes));
@@ -428,7 +443,7 @@ Task<Status> AdminClient::revoke_credential(std::string pool_name, std::string l
 }
 
 Task<Result<std::vector<std::string>>> AdminClient::list_credentials(std::string pool_name) {
-  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name);
+  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, {});
   if (!layout.ok()) co_return layout.status();
   std::vector<std::string> labels;
   for (const proto::PoolCredential& credential : layout->credentials()) {

@@ -179,6 +179,8 @@ class AdminClient {
   Task<Status> set_drain(proto::ServerRef server, bool is_draining);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
+  // Fails with kNotFound also while the directory still lists a pool that is being deleted.
+  Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection);
   Task<Result<std::vector<std::string>>> list_outage_effects(const std::vector<proto::ServerRecord>& servers,
                                                              std::set<uint64_t> server_ids);
   Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name, bool is_for_credential);

@@ -362,6 +362,7 @@ void Lifecycle::add_health(proto::PoolStatus& status) const {
   }
   if (const Status progress = check_deletion_progress(); !progress.ok()) {
     add_reason(status, proto::POOL_STATE_UNAVAILABLE, get_message(progress));
+    status.set_is_deleting(true);
   }
   if (!registration_status_.ok()) {
     status.add_warnings("the directory entry is not current: " + get_message(registration_status_));

@@ -83,6 +83,32 @@ TEST_F(UnconfirmedPoolDeletion, KeepsTheNameAcrossManagersUntilTheReplicasAreRem
   EXPECT_OK(create_pool());
 }
 
+TEST_F(UnconfirmedPoolDeletion, LeavesNoVolumesToList) {
+  const Result<admin::VolumeListing> listing = cluster_.run_task(admin_.list_all_volumes());
+  ASSERT_OK(listing.status());
+  EXPECT_OK(listing->status);
+  EXPECT_TRUE(listing->volumes.empty());
+  EXPECT_THAT(cluster_.run_task(admin_.list_volumes("db")).status(), has_error(StatusCode::kNotFound, "deletion"));
+}
+
+TEST(PoolDeletion, SucceedsIfTheGroupEndsBeforeItsAnswerArrives) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  cluster.advance_time(20s);
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  const SimulatedServer& replica = cluster.get_server(cluster.get_pool_status(pool_id).members(0));
+  std::optional<Status> status;
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> { status = co_await cluster.get_admin().delete_pool("db", /*is_forced=*/true); });
+  const auto is_released = [&] { return replica.get_instance()->get_ledger().get_grants().empty(); };
+  ASSERT_TRUE(cluster.wait_until(is_released, 10s, 0s));
+  for (SimulatedServer* voter : voters) {
+    cluster.get_network().partition({&cluster.get_admin_process()}, {&voter->get_process()});
+  }
+  ASSERT_TRUE(cluster.wait_until([&] { return status.has_value(); }, 2min, 0s));
+  EXPECT_EQ(status, absl::OkStatus());
+}
+
 TEST(VoterlessPool, KeepsItsNameUntilItsSilentMembersAreRemoved) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = 64 * kMiB, .iops = 20'000});

@@ -58,6 +58,8 @@ class Link {
   // False while connecting.
   [[nodiscard]] virtual bool is_closed() const = 0;
   [[nodiscard]] virtual size_t get_pending_write_bytes() const = 0;
+  // Closes the link, and discards its pending writes.
+  virtual void abort_connection() {}
   // Sends a ping, and returns by how much its round trip exceeds the lowest recent one, at most `limit`. That is its
   // wait for links and processors. The caller must hold a reference to the link until the task ends.
   virtual Task<Duration> measure_queueing_delay(Duration /*limit*/) { co_return 0s; }

@@ -46,6 +46,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   void send_frame(ByteSpan header, Buffer payload) override;
   [[nodiscard]] bool is_closed() const override { return !close_error_.ok(); }
   [[nodiscard]] size_t get_pending_write_bytes() const override;
+  void abort_connection() override { close(absl::StatusCode::kUnavailable, "the send queue was discarded"); }
   Task<Duration> measure_queueing_delay(Duration limit) override;
 
   // The caller must hold a reference to the link until the task ends.

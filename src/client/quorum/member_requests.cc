@@ -26,7 +26,11 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
   if (ownership.get_runtime().is_polling_requested()) header_.flags |= replication::RequestHeader::kPolled;
 }
 
-MemberRequests::~MemberRequests() { ownership_.get_state().gateway.router.remove_receiver(first_request_id_); }
+MemberRequests::~MemberRequests() {
+  for (const size_t index : MemberIndices(pending_))
+    ownership_.get_route().get_channel(index).add_awaited_bytes(-payload_bytes_);
+  ownership_.get_state().gateway.router.remove_receiver(first_request_id_);
+}
 
 void MemberRequests::send_request(size_t member_index, const BlockChecksums& checksums, const Buffer& data) {
   PeerChannel& channel = ownership_.get_route().get_channel(member_index);
@@ -39,6 +43,8 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
       (header_.flags & replication::RequestHeader::kAboveBudget) != 0) {
     ownership_.get_state().gateway.router.get_delay_prober().maybe_send_probe(link);
   }
+  payload_bytes_ = std::ssize(data);
+  channel.add_awaited_bytes(payload_bytes_);
   send_frame(link, member_index, checksums, data);
 }
 
@@ -103,6 +109,7 @@ void MemberRequests::handle_channel_close(const PeerChannel& channel) {
 
 void MemberRequests::finish_request(size_t member_index, bool is_success) {
   pending_.reset(member_index);
+  ownership_.get_route().get_channel(member_index).add_awaited_bytes(-payload_bytes_);
   (is_success ? succeeded_ : failed_).set(member_index);
   wakeup_.notify_all();
 }

@@ -64,6 +64,7 @@ class MemberRequests : private ReplyReceiver {
   MemberSet without_space_;
   MemberSet full_members_;
   size_t unrefused_count_ = 0;
+  int64_t payload_bytes_ = 0;
 };
 
 }  // namespace fedpool::client

@@ -62,6 +62,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     if ((request_id & ReplyReceiver::kPromptFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->record_request_latency(get_receiver_age(request_id));
     }
+    if (request_id != 0) channel->second->record_queue_progress();
     if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->get_latencies().add_sample(get_receiver_age(request_id), scheduler_.get_time());
     }

@@ -11,6 +11,10 @@ constexpr Duration kBlockedSilence = 1s;
 constexpr Duration kReportLifetime = 200ms;
 constexpr size_t kBacklogBytes = 64 * kKiB;
 constexpr size_t kBlockedBytes = rpc::kMaxPendingWriteBytes / 2;
+// In an overload, this many abandoned bytes block a link. That keeps a new link below kMinDiscardedBytes.
+constexpr int64_t kBlockedAbandonedBytes = 256 * kKiB;
+constexpr int64_t kMinDiscardedBytes = kMiB;
+constexpr Duration kMinDiscardedQueueTime = 2s;
 // An overload outlasts the last late reply by this multiple of its duration.
 constexpr int kOverloadLifetimeFactor = 4;
 constexpr Duration kMaxOverloadLifetime = 25s;
@@ -67,6 +71,12 @@ void PeerChannel::record_request_latency(Duration latency) {
   stall_end_time_ = scheduler_.get_time() + kMaxOverloadLifetime;
 }
 
+// Repeated requests have no latency sample. If only they fill the link, a ping behind them shows the queue time.
+void PeerChannel::record_queue_progress() {
+  if (get_ping_age() >= kMinOverloadLatency && link_->get_pending_write_bytes() >= kBacklogBytes)
+    record_latency(get_ping_age());
+}
+
 // A server reports at least the duration of the stall as its expected latency.
 bool PeerChannel::is_disk_stalled() const {
   return expected_latency_ >= kMaxOverloadSilence && (!is_overloaded() || scheduler_.get_time() < stall_end_time_);
@@ -103,13 +113,27 @@ bool PeerChannel::is_unresponsive(Duration timeout, TimePoint now) {
 
 bool PeerChannel::is_blocked() const {
   // Hedges complete the requests that a congested link has queued, so nothing else limits its queue. Fences share it.
-  if (!ping_times_.empty() && scheduler_.get_time() - ping_times_.front() >=
-                                  endpoint_.get_round_trip().extend_delay(kBlockedSilence, rpc::kHedgeRoundTripCount)) {
+  if (get_ping_age() >= endpoint_.get_round_trip().extend_delay(kBlockedSilence, rpc::kHedgeRoundTripCount) ||
+      (is_overloaded() && get_abandoned_bytes() >= kBlockedAbandonedBytes)) {
     return true;
   }
   return get_silence(scheduler_.get_time()) >=
              endpoint_.get_round_trip().extend_delay(kBlockedSilence, rpc::kTimeoutRoundTripCount) ||
          (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
+}
+
+void PeerChannel::maybe_discard_abandoned_writes() {
+  if (is_overloaded() && get_abandoned_bytes() >= kMinDiscardedBytes && get_ping_age() >= kMinDiscardedQueueTime) {
+    link_->abort_connection();
+  }
+}
+
+int64_t PeerChannel::get_abandoned_bytes() const {
+  return link_ ? static_cast<int64_t>(link_->get_pending_write_bytes()) - awaited_bytes_ : 0;
+}
+
+Duration PeerChannel::get_ping_age() const {
+  return ping_times_.empty() ? Duration() : scheduler_.get_time() - ping_times_.front();
 }
 
 bool PeerChannel::has_unsent_frames() const {

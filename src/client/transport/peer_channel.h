@@ -41,8 +41,14 @@ class PeerChannel {
   void record_close();
   // Records how long the server took to complete a request.
   void record_request_latency(Duration latency);
+  // Records the reply to any request other than a ping.
+  void record_queue_progress();
   void record_sent_write() { write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time()); }
   void record_finished_write() { write_wait_start_time_ = TimePoint::max(); }
+  // Counts the payload of the writes whose replies are still needed. `byte_count` may be negative.
+  void add_awaited_bytes(int64_t byte_count) { awaited_bytes_ += byte_count; }
+  // Closes the link if new requests would wait for seconds behind writes whose replies are not needed.
+  void maybe_discard_abandoned_writes();
   // Whether the server has finished no write for `timeout`, although one was sent.
   [[nodiscard]] bool are_writes_stalled(Duration timeout) const {
     return scheduler_.get_time() - timeout >= write_wait_start_time_;
@@ -79,6 +85,10 @@ class PeerChannel {
 
  private:
   void record_latency(Duration latency);
+  // Returns a lower bound of the queued bytes whose replies are not needed.
+  [[nodiscard]] int64_t get_abandoned_bytes() const;
+  // Returns the age of the oldest unanswered ping, or zero.
+  [[nodiscard]] Duration get_ping_age() const;
   [[nodiscard]] Duration get_silence(TimePoint now) const;
 
   Scheduler& scheduler_;
@@ -88,6 +98,7 @@ class PeerChannel {
   rpc::LinkPtr link_;
   std::weak_ptr<rpc::Link> backup_link_;
   Throttle backup_connection_throttle_{10s};
+  int64_t awaited_bytes_ = 0;
   bool has_failed_ = false;
   bool is_ping_unanswered_ = false;
   std::optional<TimePoint> unanswered_since_;

@@ -73,6 +73,7 @@ Task<> ShardLocator::exchange_configs(RoutePtr route) {
   const TimePoint end_time = runtime.get_time() + search_time;
   proto::ExchangeConfigRequest request;
   *request.mutable_config() = route->get_config();
+  for (const size_t index : MemberIndices(route->get_all())) route->get_channel(index).maybe_discard_abandoned_writes();
   // In an overload, calls to the members that have stopped answering would only lengthen their queues.
   const MemberSet members = route->get_all() & ~route->find_unresponsive(2 * search_time);
   MemberSet failed = route->get_all() & ~members;

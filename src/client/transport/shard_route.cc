@@ -4,6 +4,7 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kMaxWriteDelay = 15s;
+constexpr Duration kMaxExtendedTimeout = 2min;
 constexpr Duration kOverloadedWriteTimeout = 20s;
 // An overload may hide another obstacle, such as an unreadable block.
 constexpr Duration kMaxDeadlineExtension = 10min;
@@ -41,11 +42,15 @@ MemberSet ShardRoute::find_with_stalled_writes(Duration timeout) const {
   return members;
 }
 
-Duration ShardRoute::extend_timeout(Duration timeout) const {
+bool ShardRoute::needs_overloaded_member(Duration timeout, MemberSet excluded) const {
   const MemberSet overloaded = find_overloaded();
-  if (overloaded.none()) return timeout;
+  return overloaded.any() && !is_majority(get_all() & ~(find_unreachable(timeout) | overloaded | excluded));
+}
+
+Duration ShardRoute::extend_timeout(Duration timeout) const {
+  if (find_overloaded().none()) return timeout;
   const MemberSet reachable = get_all() & ~find_unreachable(timeout);
-  return is_majority(reachable & ~overloaded) ? timeout : std::max(timeout, 2 * get_overload_latency(reachable));
+  return std::max(timeout, std::min(2 * get_overload_latency(reachable), kMaxExtendedTimeout));
 }
 
 Duration ShardRoute::estimate_write_delay() const {

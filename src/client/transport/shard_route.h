@@ -50,7 +50,9 @@ class ShardRoute : public replication::ShardQuorum {
   [[nodiscard]] MemberSet find_unreachable(Duration timeout) const;
   // Returns the members whose disk has stalled, or that have finished no write for `timeout`, or longer in an overload.
   [[nodiscard]] MemberSet find_with_stalled_writes(Duration timeout) const;
-  // Returns `timeout`, or more if a majority of the members needs that in an overload.
+  // Whether every majority of the members that answer within `timeout`, without `excluded`, has an overloaded one.
+  [[nodiscard]] bool needs_overloaded_member(Duration timeout, MemberSet excluded) const;
+  // Returns `timeout`, or the longer time that a reachable member needs in an overload, up to a limit.
   [[nodiscard]] Duration extend_timeout(Duration timeout) const;
   // Returns how long an overload may delay a write quorum, up to a limit. Zero if the quorum is not delayed or
   // unreachable.

@@ -142,5 +142,56 @@ TEST_P(SaturationWithoutQuorum, FailsWritesAfterTheTimeout) {
   EXPECT_FALSE(status.ok());
 }
 
+class SaturationWithStandby : public Saturation {
+ protected:
+  // Standbys have completed the writes that the slow link still queues. Then a disk stalls, so a majority needs that
+  // link. Returns the highest latency of a read in seconds.
+  double read_beside_stalled_disk() {
+    start_load();
+    cluster.get_servers().front().get_process().set_link(&link);
+    cluster.advance_time(5s);
+    cluster.get_servers()[1].get_device().set_stalled(true);
+    SimulatedGateway& gateway = cluster.get_gateways().front();
+    Duration max_latency{};
+    for (uint64_t index = 0; index < 100; ++index) {
+      const TimePoint start_time = gateway.get_process().get_time();
+      const uint64_t offset = index * 67 * kBlockBytes % kVolumeBytes;
+      EXPECT_OK(cluster.run_task(gateway.read("db", kDefaultVolumeName, offset, kBlockBytes)));
+      max_latency = std::max(max_latency, gateway.get_process().get_time() - start_time);
+      cluster.advance_time(200ms);
+    }
+    return to_seconds(max_latency);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(
+    ReplicaLink, SaturationWithStandby,
+    testing::Values(SaturationCase{.bottleneck = Bottleneck::kReplicaLink, .limit = 1250, .rack_count = 4},
+                    SaturationCase{.bottleneck = Bottleneck::kReplicaLink, .limit = 600, .rack_count = 5},
+                    SaturationCase{
+                        .bottleneck = Bottleneck::kReplicaLink, .limit = 250, .rack_count = 4, .queue_depth = 16}));
+
+TEST_P(SaturationWithStandby, ReadsDoNotWaitForAbandonedWrites) { EXPECT_LT(read_beside_stalled_disk(), 25); }
+
+using SaturationWithLongQueue = SaturationWithStandby;
+INSTANTIATE_TEST_SUITE_P(ReplicaLink, SaturationWithLongQueue,
+                         testing::Values(SaturationCase{
+                             .bottleneck = Bottleneck::kReplicaLink, .limit = 250, .rack_count = 4}));
+
+TEST_P(SaturationWithLongQueue, FailsNoReadBesideAStalledDisk) { read_beside_stalled_disk(); }
+
+using KnownIssueOfSaturation = Saturation;
+INSTANTIATE_TEST_SUITE_P(ExtremeOverload, KnownIssueOfSaturation,
+                         testing::Values(SaturationCase{.bottleneck = Bottleneck::kAllDisks,
+                                                        .limit = 30,
+                                                        .queue_depth = 1024,
+                                                        .event = Event::kSecondGateway},
+                                         SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 6000}));
+
+TEST_P(KnownIssueOfSaturation, FailsRequests) {
+  start_load();
+  run_overload();
+  EXPECT_TRUE(cluster.wait_until([&] { return !status.ok(); }, 2min)) << "remove this known issue from README.md";
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

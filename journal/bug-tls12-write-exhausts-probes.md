@@ -10,6 +10,6 @@
   closes the connection and reuses no nonce. The rules for when a write needs a proof are unchanged.
 - **Rejected:** exact conflicts per request. Takeovers and new readers need their proofs.
 - **Limits:** OpenSSL accepts 32 empty records in a row, which gives 1,300 proofs per reply. A write of 32 MiB has 512 pieces of
-  64 KiB. Debian's OpenSSL lacks the DHE-PSK suite, so AES-GCM was tested once, with the plain PSK suite.
+  64 KiB. Debian's OpenSSL lacks the DHE-PSK suite, so `TlsEmptyRecord` tests AES-GCM with the plain PSK suite.
 - **Cost:** none before the twelfth proof of one reply.
 - **Tests:** `TlsStreamTest.EachOfThousandsOfTls12ProbesSendsAByte`, `tests/reproductions/tls12_write_exhausts_probes.py`.

@@ -18,6 +18,8 @@ constexpr uint64_t kLargeClockJumpMs = 1000;
 constexpr uint64_t kRecentHeartbeatMs = 3000;
 // Several refutations.
 constexpr Duration kCloneTimeout = 40s;
+constexpr size_t kSavedSampleSize = 256;    // Over all other racks.
+constexpr int kMaxRemovalHistorySize = 32;  // Exceeds every copy count.
 
 }  // namespace
 
@@ -293,11 +295,40 @@ void FleetView::merge_cluster_record(const proto::ClusterRecord& record) {
   if (cluster_.merge_record(record)) observer_.handle_cluster_change();
 }
 
+size_t FleetView::get_saved_sample_limit() const {
+  return std::min<size_t>(get_sample_limit(), divide_rounding_up(kSavedSampleSize, racks_.size()));
+}
+
+void FleetView::record_removal(ServerId server_id) {
+  std::vector<proto::ServerRef> removals;
+  if (const ServerRecord* record = find_record(server_id)) {
+    removals.emplace_back().set_rack(record->server().rack());
+  } else {
+    // The server may have been in any rack of which the view has only a sample.
+    for (const auto& [name, rack] : racks_) {
+      if (count_servers(rack.summary) > get_saved_sample_limit() && removals.size() < kMaxRemovalHistorySize)
+        removals.emplace_back().set_rack(name);
+    }
+  }
+  if (removals.empty()) removals.emplace_back().set_server_id(to_number(server_id));
+  auto& entries = *removal_history_.mutable_entries();
+  for (proto::ServerRef& removal : removals) {
+    const auto previous = std::ranges::find_if(entries, [&](const proto::RemovalHistory::Entry& entry) {
+      return entry.server().rack() == removal.rack() && entry.server().server_id() == removal.server_id();
+    });
+    if (previous != entries.end()) entries.erase(previous);
+    if (entries.size() == kMaxRemovalHistorySize) entries.erase(entries.begin());
+    proto::RemovalHistory::Entry& entry = *entries.Add();
+    entry.set_removal_count(cluster_.get_removed_servers().get_server_count());
+    *entry.mutable_server() = std::move(removal);
+  }
+}
+
 void FleetView::remove_server(ServerId server_id) {
   if (!cluster_.add_removed(server_id)) return;
   if (server_id == get_own_id())
     log_error("this server was removed from the cluster; it can rejoin with an empty disk");
-  if (const proto::ServerRecord* record = find_record(server_id)) removed_racks_.insert(record->server().rack());
+  record_removal(server_id);
   erase_record(server_id);
   observer_.handle_cluster_change();
 }

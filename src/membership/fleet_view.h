@@ -63,7 +63,7 @@ class FleetView {
   FleetView(Runtime& runtime, Observer& observer, proto::ServerRecord own_record);
 
   [[nodiscard]] uint64_t get_time() const { return clock_.get_time(); }
-  [[nodiscard]] const std::set<std::string>& get_removed_racks() const { return removed_racks_; }
+  [[nodiscard]] const proto::RemovalHistory& get_removal_history() const { return removal_history_; }
   [[nodiscard]] const ClusterState& get_cluster() const { return cluster_; }
   [[nodiscard]] const proto::ServerRecord& get_own_record() const { return own_record_; }
   [[nodiscard]] ServerId get_own_id() const { return get_server_id(own_record_); }
@@ -82,6 +82,8 @@ class FleetView {
   [[nodiscard]] uint32_t get_periods_per_probe() const { return 1 + fleet_size_.scale_period(1s) / 4s; }
   // The number of records kept of each other rack.
   [[nodiscard]] size_t get_sample_limit() const;
+  // The number of them that survive a restart.
+  [[nodiscard]] size_t get_saved_sample_limit() const;
 
   void update_fleet_size();
   void set_own_offer(const proto::ServerOffer& offer);
@@ -90,6 +92,7 @@ class FleetView {
   void merge_record(const proto::ServerRecord& record, Rotation rotation = Rotation::kKeepSample);
   void merge_cluster_record(const proto::ClusterRecord& record);
   void remove_server(ServerId server_id);
+  void set_removal_history(proto::RemovalHistory history) { removal_history_ = std::move(history); }
   void raise_gateway_generation(const std::string& name, uint32_t generation);
   void merge_maintenance(const proto::MaintenanceWindow& window);
   [[nodiscard]] uint64_t get_maintenance_ms(const proto::ServerRef& server) const {
@@ -119,6 +122,7 @@ class FleetView {
   void add_record(Rack& rack, const proto::ServerRecord& record, Rotation rotation);
   void store_record(Rack& rack, const proto::ServerRecord& record);
   void erase_record(ServerId server_id);
+  void record_removal(ServerId server_id);
   bool evict_record(Rack& rack);
   void merge_summary(const proto::RackSummary& summary);
   void merge_heartbeats(const proto::GossipState& state);
@@ -127,7 +131,7 @@ class FleetView {
   Observer& observer_;
   GossipClock clock_;
   ClusterState cluster_;
-  std::set<std::string> removed_racks_;
+  proto::RemovalHistory removal_history_;
   proto::ServerRecord own_record_;
   Racks racks_;
   Rack& own_rack_;

@@ -93,7 +93,16 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   }
 
   void remove_server(ServerId server_id) override { view_.remove_server(server_id); }
-  std::set<std::string> get_removed_racks() const override { return view_.get_removed_racks(); }
+  uint64_t get_removal_count() const override { return view_.get_cluster().get_removed_servers().get_server_count(); }
+
+  std::vector<proto::ServerRef> list_removals_after(uint64_t removal_count) const override {
+    std::vector<proto::ServerRef> removals;
+    for (const proto::RemovalHistory::Entry& entry : view_.get_removal_history().entries()) {
+      if (entry.removal_count() > removal_count) removals.push_back(entry.server());
+    }
+    return removals;
+  }
+
   bool is_removed(ServerId server_id) const override { return view_.get_cluster().is_removed(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 

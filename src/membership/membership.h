@@ -54,8 +54,11 @@ class Membership {
   virtual void remove_server(ServerId server_id) = 0;
   // True only if remove_server() was called for it on some server.
   [[nodiscard]] virtual bool is_removed(ServerId server_id) const = 0;
-  // Returns the racks of the known servers whose removal this process has learned.
-  [[nodiscard]] virtual std::set<std::string> get_removed_racks() const = 0;
+  // The number of removed servers that this server knows.
+  [[nodiscard]] virtual uint64_t get_removal_count() const = 0;
+  // Returns the racks of the removals that this server has learned since get_removal_count() was `removal_count`, also
+  // in an earlier process. Each entry has only a rack or, if that is unknown, only a server_id. Returns at most 32.
+  [[nodiscard]] virtual std::vector<proto::ServerRef> list_removals_after(uint64_t removal_count) const = 0;
 
   // Whether the operator has announced that `server` may be stopped now.
   [[nodiscard]] virtual bool is_in_maintenance(const proto::ServerRef& server) const = 0;

@@ -22,6 +22,7 @@ class RemovedServers {
   // Returns whether `server_id` is new.
   bool insert(ServerId server_id);
   [[nodiscard]] bool contains(ServerId server_id) const;
+  [[nodiscard]] size_t get_server_count() const { return server_count_; }
   [[nodiscard]] uint64_t get_checksum() const { return checksum_; }
   // Omits empty buckets.
   [[nodiscard]] const std::map<size_t, Bucket>& get_buckets() const { return buckets_; }

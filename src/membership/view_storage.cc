@@ -7,7 +7,7 @@
 namespace fedpool::membership {
 namespace {
 
-constexpr size_t kSavedSampleSize = 256;  // Over all other racks.
+constexpr const char* kRemovalHistoryKey = "membership/removal_history";
 constexpr std::string_view kRemovedPrefix = "membership/removed/";
 constexpr int kMaxDelayCount = 10;
 constexpr Duration kRetryInterval = 30s;
@@ -24,6 +24,10 @@ Status ViewStorage::load_view() {
   for (const auto& [index, bucket] : view_.get_cluster().get_removed_servers().get_buckets()) {
     saved_bucket_sizes_[index] = bucket.server_ids.size();
   }
+  proto::RemovalHistory history;
+  if (!history.ParseFromString(metadata_.get_metadata(kRemovalHistoryKey).value_or("")))
+    return absl::DataLossError(fmt::format("metadata key={} is malformed", kRemovalHistoryKey));
+  view_.set_removal_history(std::move(history));
   for (const Entry* entry : {&cluster_, &racks_}) {
     const std::optional<std::string> value = metadata_.get_metadata(entry->key);
     if (!value) continue;
@@ -88,15 +92,18 @@ Task<Status> ViewStorage::commit_entry(const Entry& entry) {
 }
 
 Task<Status> ViewStorage::commit_removed_servers() {
-  const auto& buckets = view_.get_cluster().get_removed_servers().get_buckets();
-  std::vector<size_t> indices;
-  for (const auto& [index, bucket] : buckets) {
-    if (bucket.server_ids.size() > saved_bucket_sizes_[index]) indices.push_back(index);
+  std::vector<std::pair<size_t, proto::RemovedBucket>> buckets;
+  for (const auto& [index, bucket] : view_.get_cluster().get_removed_servers().get_buckets()) {
+    if (bucket.server_ids.size() <= saved_bucket_sizes_[index]) continue;
+    proto::RemovedBucket& message = buckets.emplace_back(index, proto::RemovedBucket()).second;
+    for (const ServerId server_id : bucket.server_ids) message.add_server_ids(to_number(server_id));
   }
-  co_return co_await run_until_failure(runtime_, indices.size(), indices.size(), [&](size_t offset) -> Task<Status> {
-    const size_t index = indices[offset];
-    proto::RemovedBucket bucket;
-    for (const ServerId server_id : buckets.at(index).server_ids) bucket.add_server_ids(to_number(server_id));
+  if (buckets.empty()) co_return absl::OkStatus();
+  // The stored history must cover every stored removal.
+  std::vector<store::MetadataChange> history = {{kRemovalHistoryKey, view_.get_removal_history().SerializeAsString()}};
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(std::move(history)));
+  co_return co_await run_until_failure(runtime_, buckets.size(), buckets.size(), [&](size_t offset) -> Task<Status> {
+    const auto& [index, bucket] = buckets[offset];
     std::vector<store::MetadataChange> changes = {
         {fmt::format("{}{}", kRemovedPrefix, index), bucket.SerializeAsString()}};
     FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(std::move(changes)));
@@ -111,7 +118,7 @@ std::string ViewStorage::encode_entry(const Entry& entry) const {
   if (&entry == &cluster_) {
     view_.get_cluster().write_content(state);
   } else {
-    view_.write_racks(state, divide_rounding_up(kSavedSampleSize, view_.get_racks().size()), view_.get_own_rack_name());
+    view_.write_racks(state, view_.get_saved_sample_limit(), view_.get_own_rack_name());
   }
   return state.SerializeAsString();
 }

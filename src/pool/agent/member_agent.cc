@@ -90,12 +90,29 @@ void MemberAgent::check_device(double used_fraction) {
   if (std::exchange(is_device_slow_, is_slow) != is_slow) schedule_reports();
   const bool lacks_granted_space = context_.replica_host.get_standby_space().blocks_granted_writes();
   if (std::exchange(context_.lacks_granted_space, lacks_granted_space) != lacks_granted_space) schedule_reports();
+  if (context_.removal_count < context_.server.membership.get_removal_count() && config_confirmation_.is_empty())
+    config_confirmation_.spawn(confirm_configs_after_removal());
 
   const TimePoint now = context_.server.runtime.get_time();
   overhead_.add_sample({now, context_.shaper.get_device_counters().io_units, context_.shaper.get_delivered_units()},
                        used_fraction);
   const double excess_iops = overhead_.get_excess_iops(context_.ledger.get_totals());
   if (excess_iops > 0 && load_shedding_throttle_.try_acquire(now)) shed_load(excess_iops);
+}
+
+// Until then, a rebuild counts the removed server's rack as lost together with those that are removed later.
+Task<> MemberAgent::confirm_configs_after_removal() {
+  constexpr double kFleetConfirmationsPerSecond = 500;
+  Runtime& runtime = context_.server.runtime;
+  membership::Membership& membership = context_.server.membership;
+  co_await sleep_for(runtime, runtime.get_random().add_jitter(
+                                  membership.get_fleet_size().get_shared_interval(kFleetConfirmationsPerSecond)));
+  const uint64_t removal_count = membership.get_removal_count();
+  if (!(co_await membership.wait_for_cluster_save()).ok()) co_return;
+  context_.removal_count = removal_count;
+  for (auto& [pool_id, pool] : pools_) {
+    if (pool.has_recent_removals()) pool.schedule_report();
+  }
 }
 
 // The choice is random because only a replica's manager finds out whether it fits elsewhere.
@@ -352,6 +369,11 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
     if (pools_.contains(pool_id)) pools_.at(pool_id).apply_stored_configs();
     *response.mutable_report() =
         pools_.contains(pool_id) ? pools_.at(pool_id).make_report() : context_.make_empty_report();
+    const membership::Membership& membership = context_.server.membership;
+    proto::RecentRemovals& removals = *response.mutable_report()->mutable_recent_removals();
+    removals.set_removal_count(membership.get_removal_count());
+    for (proto::ServerRef& server : membership.list_removals_after(layout_store_.load_removal_count(pool_id)))
+      *removals.add_servers() = std::move(server);
   }
   if (proto::LayoutPart part = load_part(pool_id, request.known_revision()); part.has_catalog()) {
     if (!request.accepts_shard_bitmaps()) replication::expand_volumes(*part.mutable_catalog()->mutable_volumes());

@@ -56,6 +56,7 @@ class MemberAgent {
   Task<> release_grant(proto::Grant grant);
   bool describe_grant(proto::MovableGrant& listing) const;
   void prune_pools();
+  Task<> confirm_configs_after_removal();
   [[nodiscard]] bool has_undrained_grants() const;
   void publish_drain() const;
   void complete_bid(proto::Bid& bid) const;
@@ -81,6 +82,7 @@ class MemberAgent {
   Rebalancer rebalancer_{context_};
   bool is_drain_requested_ = false;  // By the last of deferred_drains_.
   TaskScope deferred_drains_;        // Wait for a stalled disk.
+  TaskScope config_confirmation_;
   std::vector<rpc::Registration> registrations_;
 };
 

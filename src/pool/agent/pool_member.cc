@@ -236,14 +236,30 @@ Task<> PoolMember::run_reports() {
   }
 }
 
+bool PoolMember::has_recent_removals() const {
+  return context_.layout_store.load_removal_count(pool_id_) < context_.removal_count;
+}
+
+bool PoolMember::has_latest_configs(const proto::MemberReport& report,
+                                    const proto::ReportMemberRequest::Response& response) const {
+  return std::ranges::equal(report.grants(), response.config_numbers(), [&](const auto& entry, uint64_t number) {
+    const uint64_t stored_number = context_.layout_store.load_config(pool_id_, entry.grant().shard_index()).number();
+    return stored_number >= number || stored_number == 0;
+  });
+}
+
 Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
   proto::ReportMemberRequest request;
   request.set_pool_id(to_number(pool_id_));
   *request.mutable_report() = make_report();
+  const uint64_t removal_count = context_.removal_count;
+  request.set_requests_config_numbers(has_recent_removals());
   const bool is_stopping = context_.is_stopping;
   const Address previous_address = manager_address_;
   const auto response = co_await rpc::call_any(context_.server.runtime, context_.server.endpoint, std::move(addresses),
-                                               std::move(request), kReportHedging);
+                                               request, kReportHedging);
+  if (response.ok() && request.requests_config_numbers() && has_latest_configs(request.report(), *response))
+    context_.layout_store.save_removal_count(pool_id_, removal_count);
   // If a new manager has called meanwhile, the report may have gone to its deposed predecessor.
   if (manager_address_ == previous_address) {
     manager_address_ = response.ok() ? response->manager_address() : "";

@@ -279,7 +279,7 @@ ResponseTask<proto::ReportMemberRequest> Manager::handle_request(proto::ReportMe
   if (const auto session = sessions_.find(get_server_id(report.server())); session != sessions_.end()) {
     session->second.apply_report(report);
   }
-  if (find_unknown_grants(report).empty()) co_return response;
+  if (find_unknown_grants(report).empty() && !request.requests_config_numbers()) co_return response;
 
   // Every intent is committed before its award. So a grant that is still unknown after the confirmation was dropped.
   if (!FEDPOOL_PLANTED_BUG("pool.disown_without_confirmation")) {
@@ -287,6 +287,11 @@ ResponseTask<proto::ReportMemberRequest> Manager::handle_request(proto::ReportMe
   }
   for (const uint64_t grant_id : find_unknown_grants(report)) response.add_disowned_grant_ids(grant_id);
   *response.mutable_stamp() = context_.log.get_stamp();
+  const auto& shards = context_.state.get_shards();
+  for (const proto::GrantReport& entry : report.grants()) {
+    const uint32_t index = entry.grant().shard_index();
+    response.add_config_numbers(std::cmp_less(index, shards.size()) ? shards[index].config().number() : 0);
+  }
   co_return response;
 }
 

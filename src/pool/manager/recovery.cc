@@ -133,33 +133,45 @@ void add_volume_changes(const ReplicatedState& state, const proto::PoolLayout& c
   replication::expand_volumes(*command.mutable_volumes());
 }
 
-// Whether a config names an earlier process of the local server.
-bool has_restarted(const ServerContext& server, const proto::PoolLayout& layout) {
-  return std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& config) {
-    return replication::ShardQuorum(config)
-        .select_members([&](const proto::ShardMember& member) {
-          return member.server().server_id() == server.get_local_server().server_id() &&
-                 Incarnation{member.incarnation()} != server.monitor.get_local_state().incarnation;
-        })
-        .any();
-  });
+// Returns the number of racks in which removed servers may have stored writes under a config that a member with
+// `removals` has missed. A server of unknown rack counts as one.
+size_t count_removed_racks(const ServerContext& server, const CollectedLayout& collected,
+                           const proto::RecentRemovals& removals) {
+  std::set<std::string> racks;
+  for (const proto::ServerRef& removed : collected.removed_servers) racks.insert(removed.rack());
+  // The member may not know the latest removals yet.
+  std::vector<proto::ServerRef> servers = server.membership.list_removals_after(removals.removal_count());
+  servers.insert(servers.end(), removals.servers().begin(), removals.servers().end());
+  std::set<ServerId> unlocated_ids;
+  for (const proto::ServerRef& removed : servers) {
+    if (removed.rack().empty()) {
+      unlocated_ids.insert(get_server_id(removed));
+    } else {
+      racks.insert(removed.rack());
+    }
+  }
+  for (const proto::ServerRef& removed : collected.removed_servers) unlocated_ids.erase(get_server_id(removed));
+  return racks.size() + unlocated_ids.size();
 }
 
 // Removed servers that were a majority of the voters and of a shard may have changed its config unseen. If they also
 // span a write quorum, writes may exist only on them, and the shard must report that instead of serving earlier data.
 void mark_outdated_configs(const ServerContext& server, uint32_t min_target_copies, CollectedLayout& collected) {
-  // Every commit is in one of any half of the logs. Fewer removed voters mean that the roster is outdated.
-  if (2 * count_removed(server, collected.layout.voters()) == collected.layout.voters_size()) return;
-  std::set<std::string> removed_racks;
-  for (const proto::ServerRef& removed : collected.removed_servers) removed_racks.insert(removed.rack());
-  // While this server was down, shards may also have moved to servers that it never saw in the pool.
-  if (has_restarted(server, collected.layout)) removed_racks.merge(server.membership.get_removed_racks());
   for (proto::ShardConfig& config : *collected.layout.mutable_shards()) {
     const replication::ShardQuorum quorum(config);
     const replication::MemberSet removed = quorum.select_members(
         [&](const proto::ShardMember& member) { return server.membership.is_removed(get_server_id(member.server())); });
-    if (!quorum.is_sync_quorum(removed) || removed_racks.size() < std::min(config.copies(), min_target_copies))
-      continue;
+    if (!quorum.is_sync_quorum(removed)) continue;
+    const auto excludes_lost_writes = [&](const proto::ShardMember& member) {
+      const ServerId server_id = get_server_id(member.server());
+      const auto report = collected.reports.find(server_id);
+      const bool is_witness =
+          report != collected.reports.end() && collected.stored_shards.contains({server_id, config.shard_index()});
+      return count_removed_racks(server, collected,
+                                 is_witness ? report->second.recent_removals() : proto::RecentRemovals()) <
+             std::min(config.copies(), min_target_copies);
+    };
+    if (quorum.select_members(excludes_lost_writes).any()) continue;
     config.set_has_dropped_member(true);
     config.clear_full_history_number();
   }

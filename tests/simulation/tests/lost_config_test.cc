@@ -160,5 +160,68 @@ TEST(LostConfig, RemovedRackCountsAlthoughNoSurvivorSawItInThePool) {
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 1s));
 }
 
+// server-2 is cut off, but keeps running, while the pool repairs onto a rack that it has never seen in the pool.
+class MissedRepair : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster_.run_task(cluster_.get_admin().set_drain("server-3", true)));
+    pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100});
+    ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(1)));
+    cluster_.advance_time(30s);
+    cluster_.get_network().isolate({&survivor_.get_process()});
+    cluster_.advance_time(10s);
+    ASSERT_OK(cluster_.run_task(cluster_.get_admin().set_drain("server-3", false)));
+    cluster_.advance_time(1min);
+    ASSERT_TRUE(cluster_.is_pool_converged(pool_id_));
+    ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
+    for (const char* name : {"server-0", "server-1", "server-3"}) cluster_.get_server(name).crash();
+    cluster_.get_gateways().front().crash();
+    cluster_.get_network().reset_connections(survivor_.get_process());
+    cluster_.get_network().heal_all();
+  }
+
+  void expect_reported_loss() {
+    EXPECT_FALSE(cluster_.read_block(pool_id_, 0, 1).ok());
+    EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 1s));
+  }
+
+  LoadedCluster cluster_{{.rack_count = 4, .servers_per_rack = 1}};
+  SimulatedServer& survivor_ = cluster_.get_server("server-2");
+  PoolId pool_id_{};
+};
+
+TEST_F(MissedRepair, IsReportedByASurvivorThatKeptRunning) {
+  remove_and_rebuild(cluster_, pool_id_, {"server-0", "server-1", "server-3"});
+  expect_reported_loss();
+}
+
+TEST_F(MissedRepair, IsReportedAfterARebootBetweenTheRemovals) {
+  cluster_.advance_time(30s);
+  cluster_.refresh_join_addresses();
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server("server-3")));
+  cluster_.advance_time(30s);
+  reboot_server(survivor_);
+  remove_and_rebuild(cluster_, pool_id_, {"server-0", "server-1"});
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().confirm_running_servers()));
+  cluster_.advance_time(10s);
+  expect_reported_loss();
+}
+
+TEST(LostConfig, RemovalThatAManagerHasSeenDoesNotCountTowardALaterLoss) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_drain("server-3", true)));
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  cluster.get_server("server-3").crash();
+  cluster.advance_time(30s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_server("server-3")));
+  cluster.advance_time(2s);
+  const ServerSet lost_names{"server-0", "server-1"};
+  for (const std::string& name : lost_names) cluster.get_server(name).crash();
+  restart_server(cluster.get_server("server-2"));
+  remove_and_rebuild(cluster, pool_id, lost_names);
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(1));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -34,6 +34,18 @@ ReplyStatus check_epoch(Member& member, const RequestHeader& header) {
   return check_epoch(member, header.volume_id, header.version.epoch);
 }
 
+// Whether the member may serve `epoch` before it has heard from a majority. The others that have granted it know of no
+// copy of its disk. With three or more copies, a write also needs a standby that has heard, or a majority without the
+// resumed member.
+bool may_serve_unchecked(const Member& member, uint64_t epoch) {
+  const proto::ShardConfig& config = member.get_config();
+  return is_in_unrelayed_range(epoch) && !member.is_standby() && config.copies() >= 3 && config.next_replicas().empty();
+}
+
+bool has_record_of_other_member(const Member& member) {
+  return select_resumed_members(member.get_resumptions(), *member.get_quorum()).reset(member.get_index()).any();
+}
+
 // The member follows an epoch only if it has heard what the owner, or else a majority, knows of resumptions.
 ReplyStatus check_resumptions(Member& member, const RequestHeader& header) {
   const uint64_t epoch = header.version.epoch;
@@ -44,7 +56,8 @@ ReplyStatus check_resumptions(Member& member, const RequestHeader& header) {
   if (fence == state.requested_fence) state.followed_fence = fence;
   if (fence == state.followed_fence) return ReplyStatus::kOk;
   if (needs_fence) return ReplyStatus::kSuperseded;
-  return member.check_generation(epoch) ? ReplyStatus::kOk : ReplyStatus::kUnavailable;
+  return member.check_generation(epoch) || may_serve_unchecked(member, epoch) ? ReplyStatus::kOk
+                                                                              : ReplyStatus::kUnavailable;
 }
 
 void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
@@ -187,6 +200,15 @@ bool can_grant_epoch(Member& member, const proto::FenceRequest& request) {
   return request.epoch() > state.epoch || request.owner_id() == state.owner_id;
 }
 
+// An ordinary fence after a read-only one skips a generation, in vain if it finds no majority. Once read-only epochs
+// are scarce, that takes the advice of a verified voter besides the arbiter, which every such majority has.
+bool may_advise_next_generation(const Member& member, const VolumeState& state, uint64_t requested_epoch) {
+  if (!are_read_only_epochs_scarce(requested_epoch)) return true;
+  const MemberSet voters = member.get_quorum()->get_voters();
+  const bool is_arbiter = requested_epoch <= state.epoch + 1 && state.epoch % kMaxArbiterCount == member.get_index();
+  return !member.is_unverified() && voters[member.get_index()] && (!is_arbiter || voters.count() == 1);
+}
+
 // Asks a connected owner to hand over, and returns whether the requested epoch can then be granted.
 Task<bool> wait_for_handover(Member& member, const VolumeState& state, const proto::FenceRequest& request) {
   const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
@@ -284,17 +306,24 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   VolumeState& state = member.get_volume_state(volume_id);
   member.merge_resumptions(request.resumptions());
+  proto::FenceRequest::Response response;
   if (!request.has_resumptions()) {
-    if (member.has_config(get_config_number(request.epoch())) && !member.check_generation(request.epoch())) {
+    const bool has_config = member.has_config(get_config_number(request.epoch()));
+    if (has_config && is_in_unrelayed_range(request.epoch()) && has_record_of_other_member(member)) {
+      response.set_epoch(get_unrelayed_range_end(request.epoch()));
+      co_return response;
+    }
+    if (has_config && !member.check_generation(request.epoch()) && !may_serve_unchecked(member, request.epoch())) {
       co_return make_inactive_error(member.get_grant_id());
     }
   } else if (member.get_config_number() == request.config().number()) {
     state.requested_fence = {request.epoch(), request.owner_id()};
   }
-  proto::FenceRequest::Response response;
   if (is_read_only_epoch(request.epoch()) && request.read_only_members() == 0) {
-    if (!attach_newer_config(member, request.config(), response))
-      response.set_epoch(get_next_generation(request.epoch()));
+    if (attach_newer_config(member, request.config(), response)) co_return response;
+    const bool may_skip = member.is_active() && may_advise_next_generation(member, state, request.epoch());
+    if (!may_skip && request.epoch() > state.epoch) co_return make_inactive_error(member.get_grant_id());
+    response.set_epoch(may_skip ? get_next_generation(request.epoch()) : state.epoch);
     co_return response;
   }
   bool is_granted = co_await wait_for_handover(member, state, request);

@@ -160,6 +160,49 @@ TEST(LostConfig, RemovedRackCountsAlthoughNoSurvivorSawItInThePool) {
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 1s));
 }
 
+TEST(LostConfig, OutdatedRosterWithHalfOfItsVotersRemovedExcludesNoLoss) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 64 * kMiB, .iops = 20'000});
+  cluster.advance_time(2min);
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+  const auto config = std::ranges::find_if(layout.shards(), [&](const proto::ShardConfig& candidate) {
+    return std::ranges::count(voters, &cluster.get_server(candidate.replicas(0).server().name())) == 0 &&
+           std::ranges::count(voters, &cluster.get_server(candidate.standbys(0).server().name())) == 0;
+  });
+  ASSERT_NE(config, layout.shards().end());
+  const uint64_t block_index = config->shard_index() * layout.volumes(0).stripe_blocks();
+  ASSERT_OK(cluster.write_block(pool_id, block_index, make_block(1)));
+  SimulatedServer& survivor = cluster.get_server(config->replicas(0).server().name());
+  SimulatedServer& standby = cluster.get_server(config->standbys(0).server().name());
+  cluster.advance_time(10s);
+  for (SimulatedServer* server : {&survivor, &standby}) server->crash();
+  ServerSet lost_names{config->replicas(1).server().name(), config->replicas(2).server().name()};
+  size_t drained_count = 0;
+  for (const SimulatedServer* voter : voters) {
+    if (!lost_names.contains(voter->get_name()) && drained_count++ < voters.size() / 2)
+      ASSERT_OK(set_drain(cluster, *voter));
+  }
+  cluster.advance_time(2min);
+  ASSERT_OK(cluster.write_block(pool_id, block_index, make_block(2)));
+  for (const SimulatedServer* voter : list_voters(cluster, pool_id)) lost_names.insert(voter->get_name());
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    if (server.is_serving() && !server.get_instance()->get_ledger().is_draining()) lost_names.insert(server.get_name());
+  }
+  for (const std::string& name : lost_names) cluster.get_server(name).crash();
+  cluster.get_gateways().front().crash();
+  for (SimulatedServer* server : {&survivor, &standby}) server->start();
+  cluster.advance_time(30s);
+  cluster.refresh_join_addresses();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({lost_names.begin(), lost_names.end()})));
+  cluster.advance_time(10s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().initialize_cluster()));
+  ASSERT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 3min));
+  cluster.advance_time(20s);
+  cluster.add_gateway();
+  EXPECT_FALSE(cluster.read_block(pool_id, block_index, 1).ok());
+}
+
 // server-2 is cut off, but keeps running, while the pool repairs onto a rack that it has never seen in the pool.
 class MissedRepair : public testing::Test {
  protected:

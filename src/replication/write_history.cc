@@ -119,7 +119,10 @@ bool WriteHistory::is_recovery_quorum(MemberSet merged, MemberSet current) const
 
   // A single copy has nothing to be compared with.
   if (config.copies() == 1) return true;
-  for (const size_t index : MemberIndices(merged & ~current & quorum_.select_by_disk_state(ShardMember::UNVERIFIED))) {
+  // The config records no reboot of a removed server.
+  const MemberSet unverified =
+      quorum_.select_by_disk_state(ShardMember::UNVERIFIED) | quorum_.select_by_disk_state(ShardMember::REMOVED);
+  for (const size_t index : MemberIndices(merged & ~current & unverified)) {
     if (may_be_only_holders_beside_old_disk(missing | select_server_members(index))) return false;
   }
   return true;

@@ -3,7 +3,7 @@
 Both replicas of a pool, which are a minority of its voters, are cut off together with a gateway. The operator removes
 them. A write after that must fail, or be readable once the partition has ended.
 
-With CONTROL=1, the replicas have really stopped.
+With CONTROL=1, the replicas have really stopped. TRIGGER=restart restarts them before the partition ends.
 Exit code: 1 if an acknowledged write is lost, 0 otherwise, 2 on a set-up error.
 """
 
@@ -47,6 +47,9 @@ def run_test():
     if writer.run_request(WRITE, 0, BLOCK_SIZE, make_block(0, 0, 2))[0] != 0:
         log_message("write 2 has failed")
         return 0
+    if os.environ.get("TRIGGER") == "restart":
+        fleet.stop_processes(replicas)
+        fleet.start_servers(replicas)
     fleet.set_cut("partition")
     time.sleep(20)
     result = read_block("g1")

@@ -254,6 +254,8 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
   *request.mutable_report() = make_report();
   const uint64_t removal_count = context_.removal_count;
   request.set_requests_config_numbers(has_recent_removals());
+  const bool is_removed = context_.server.membership.is_removed(get_server_id(context_.server.get_local_server()));
+  if (is_removed) *request.mutable_stored_configs() = context_.layout_store.load_part(pool_id_, UINT64_MAX).configs();
   const bool is_stopping = context_.is_stopping;
   const Address previous_address = manager_address_;
   const auto response = co_await rpc::call_any(context_.server.runtime, context_.server.endpoint, std::move(addresses),
@@ -267,9 +269,7 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
   } else {
     is_report_due_ = true;
   }
-  if (response.ok() && context_.server.membership.is_removed(get_server_id(context_.server.get_local_server()))) {
-    is_repair_source_ = response->is_repair_source();
-  }
+  if (response.ok() && is_removed) is_repair_source_ = response->is_repair_source();
   if (!response.ok() || response->disowned_grant_ids().empty()) co_return response.status();
   FEDPOOL_COVER("pool.disowned_grant");
   context_.handle_abandonment();

@@ -119,7 +119,7 @@ class Manager {
   // As commit_change(), followed by confirm_catalog().
   Task<Confirmation> change_catalog(PoolLog::CommandFactory make_command, RackRequirement requirement);
   // Returns whether the server is needed as the source of a repair.
-  Task<bool> handle_removed_member(const proto::MemberReport& report);
+  Task<bool> handle_removed_member(const proto::ReportMemberRequest& request);
   [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
 
   ManagerContext context_;

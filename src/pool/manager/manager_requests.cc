@@ -39,20 +39,33 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observa
   return command;
 }
 
-// Whether a shard waits for `pool accept-loss`, and its config names the process of the removed server of `report`.
-// After a partial history, that process may have missed writes of lost configs.
-bool is_needed_as_source(const ManagerContext& context, const proto::MemberReport& report) {
-  const auto is_reporter = [&](const proto::ShardMember& member) {
-    return member.server().server_id() == report.server().server_id() && member.incarnation() == report.incarnation();
-  };
-  const auto needs_reporter = [&](const auto& entry) {
-    const proto::ShardRecord& shard = context.state.get_shards()[entry.first];
-    if (!shard.has_config() || replication::has_partial_history(shard.config())) return false;
-    const replication::ShardQuorum quorum(shard.config());
-    return quorum.select_members(is_reporter).any() && needs_operator(quorum, context.observations);
-  };
-  return std::ranges::any_of(context.observations.shard_index.get_server_shards(get_server_id(report.server())),
-                             needs_reporter);
+// Whether the sender has seen no move of the shard. Every move involves a majority of the replicas, so a majority of
+// such senders has each write of the lost configs. Beside an even number of replicas, an unknown standby may have
+// voted.
+bool excludes_lost_move(const proto::ReportMemberRequest& request, const proto::ShardConfig& config) {
+  const auto stored =
+      std::ranges::find(request.stored_configs(), config.shard_index(), &proto::ShardConfig::shard_index);
+  return stored != request.stored_configs().end() && stored->next_replicas().empty() &&
+         config.replicas_size() % 2 == 1 &&
+         std::ranges::equal(stored->replicas(), config.replicas(), {}, &proto::ShardMember::grant_id,
+                            &proto::ShardMember::grant_id);
+}
+
+// Returns the shards that wait for `pool accept-loss`, and whose writes the removed sender of `request` may have.
+std::set<uint32_t> list_source_shards(const ManagerContext& context, const proto::ReportMemberRequest& request) {
+  std::set<uint32_t> shard_indices;
+  if (request.report().disk_evidence().is_rolled_back()) return shard_indices;
+  const auto& shards = context.state.get_shards();
+  for (const proto::GrantReport& entry : request.report().grants()) {
+    const uint32_t index = entry.grant().shard_index();
+    if (std::cmp_greater_equal(index, shards.size()) || !shards[index].has_config()) continue;
+    const proto::ShardConfig& config = shards[index].config();
+    if (replication::has_partial_history(config) && !excludes_lost_move(request, config)) continue;
+    const replication::ShardQuorum quorum(config);
+    if (quorum.find_member(GrantId{entry.grant().grant_id()}) && needs_operator(quorum, context.observations))
+      shard_indices.insert(index);
+  }
+  return shard_indices;
 }
 
 }  // namespace
@@ -245,12 +258,17 @@ ResponseTask<proto::IssueCredentialRequest> Manager::handle_request(proto::Issue
 }
 
 // No grant of a removed server is disowned, because it may have acknowledged writes behind a partition.
-Task<bool> Manager::handle_removed_member(const proto::MemberReport& report) {
+Task<bool> Manager::handle_removed_member(const proto::ReportMemberRequest& request) {
   if (context_.needs_recovery()) co_return true;
+  const proto::MemberReport& report = request.report();
   const ServerId server_id = get_server_id(report.server());
-  const bool is_source = is_needed_as_source(context_, report);
+  std::set<uint32_t> shard_indices = list_source_shards(context_, request);
+  const bool is_source = !shard_indices.empty();
   if (is_source) {
-    context_.observations.members.at(server_id).source_end_time = context_.get_time() + kSourceReportLifetime;
+    MemberView& member = context_.observations.members.at(server_id);
+    member.source_end_time = context_.get_time() + kSourceReportLifetime;
+    member.source_shard_indices = std::move(shard_indices);
+    member.source_report = report;
     context_.notify_server_change(server_id);
   }
   const auto has_data = [](const proto::GrantReport& grant) { return grant.used_bytes() > 0; };
@@ -269,10 +287,13 @@ Task<bool> Manager::handle_removed_member(const proto::MemberReport& report) {
 
 ResponseTask<proto::ReportMemberRequest> Manager::handle_request(proto::ReportMemberRequest request) {
   const proto::MemberReport& report = request.report();
+  // The removed servers must report to the manager of the others.
+  if (context_.server.membership.is_removed(get_server_id(context_.server.get_local_server())))
+    co_return absl::UnavailableError("the manager's server is removed");
   proto::ReportMemberRequest::Response response;
   response.set_manager_address(context_.server.get_local_server().address());
   if (context_.server.membership.is_removed(get_server_id(report.server()))) {
-    response.set_is_repair_source(co_await handle_removed_member(report));
+    response.set_is_repair_source(co_await handle_removed_member(request));
     co_return response;
   }
   if (context_.needs_recovery()) co_return response;

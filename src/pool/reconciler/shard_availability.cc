@@ -41,8 +41,9 @@ bool needs_operator(const ShardQuorum& quorum, const Observations& observations)
 
 bool has_removed_sources(const ShardQuorum& quorum, const Observations& observations) {
   const MemberSet sources = quorum.select_members([&](const proto::ShardMember& member) {
-    const auto view = observations.members.find(get_server_id(member.server()));
-    return view != observations.members.end() && observations.now < view->second.source_end_time;
+    const proto::MemberReport* report =
+        observations.find_source_report(member.server(), quorum.get_config().shard_index());
+    return report != nullptr && report->incarnation() == member.incarnation();
   });
   return sources.any() && quorum.is_sync_quorum(sources | observations.select_current(quorum));
 }

@@ -1,5 +1,7 @@
 // What `server remove` does to servers that still run, and what the survivors wait for.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/server_ref.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -16,22 +18,28 @@ void remove_servers(LoadedCluster& cluster, const std::vector<SimulatedServer*>&
   }
 }
 
-// Both replicas were removed behind a partition, and have then acknowledged generation 2.
+// The replicas were removed behind a partition, and have then acknowledged generation 2.
 class RemovedReplicas : public testing::Test {
  protected:
-  RemovedReplicas() {
+  // Further voters are cut off and removed with the replicas, up to `removed_count` servers.
+  explicit RemovedReplicas(uint32_t copy_count = 2, size_t removed_count = 0)
+      : pool_id_(cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = copy_count})) {
     EXPECT_OK(cluster_.write_block(pool_id_, 0, make_block(1)));
     cluster_.advance_time(20s);
     ProcessList isolated = {&cluster_.get_gateways().front().get_process()};
     const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
     for (const proto::ShardMember& replica : config.replicas()) {
       replicas_.push_back(&cluster_.get_server(replica.server().name()));
-      isolated.push_back(&replicas_.back()->get_process());
     }
+    for (SimulatedServer* voter : list_voters(cluster_, pool_id_)) {
+      if (replicas_.size() < removed_count && std::ranges::count(replicas_, voter) == 0) replicas_.push_back(voter);
+    }
+    for (SimulatedServer* replica : replicas_) isolated.push_back(&replica->get_process());
     cluster_.get_network().isolate(isolated);
     cluster_.advance_time(20s);
     remove_servers(cluster_, replicas_);
     EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 30s));
+    old_image_ = replicas_[0]->get_device().get_image();
     EXPECT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
   }
 
@@ -47,27 +55,124 @@ class RemovedReplicas : public testing::Test {
                                [&](const auto& event) { return event.message().find(text) != std::string::npos; });
   }
 
+  // Ends the partition. Each server then stops as `fedpool server run` would.
+  void return_servers() {
+    cluster_.get_network().heal_all();
+    for (SimulatedServer* replica : replicas_) {
+      if (!replica->is_serving()) continue;
+      ++running_count_;
+      replica->get_tasks().spawn([this, replica]() -> Task<> {
+        co_await replica->get_instance()->wait_for_repairs();
+        --running_count_;
+      });
+    }
+  }
+
+  bool wait_for_exits() {
+    return cluster_.wait_until([&] { return running_count_ == 0; }, 2min, 0s);
+  }
+
+  bool is_write_readable() {
+    for (SimulatedServer* replica : replicas_) replica->crash();
+    cluster_.refresh_join_addresses();
+    cluster_.add_gateway();
+    return wait_for_state(cluster_, pool_id_, proto::POOL_STATE_HEALTHY, "", 2min) &&
+           cluster_.read_block(pool_id_, 0, 1).value_or(Block()) == make_block(2);
+  }
+
+  void expect_repair() {
+    return_servers();
+    EXPECT_TRUE(wait_for_exits());
+    EXPECT_TRUE(is_write_readable());
+    EXPECT_TRUE(has_event("a repair copies its data"));
+  }
+
   LoadedCluster cluster_{{.rack_count = 8, .servers_per_rack = 1}};
-  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 2});
+  PoolId pool_id_;
   std::vector<SimulatedServer*> replicas_;
+  size_t running_count_ = 0;
+  DiskImage old_image_;  // Of replicas_[0], without generation 2.
 };
 
-TEST_F(RemovedReplicas, AreCopiedBeforeTheyExit) {
-  cluster_.get_network().heal_all();
-  size_t finished_count = 0;
-  for (SimulatedServer* replica : replicas_) {
-    replica->get_tasks().spawn([&finished_count, replica]() -> Task<> {
-      co_await replica->get_instance()->wait_for_repairs();
-      ++finished_count;
-    });
-  }
-  ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == replicas_.size(); }, 2min, 0s));
-  for (SimulatedServer* replica : replicas_) replica->crash();
-  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_HEALTHY, "", 2min));
-  cluster_.refresh_join_addresses();
-  cluster_.add_gateway();
-  EXPECT_TRUE(cluster_.read_block(pool_id_, 0, 1).value_or(Block()) == make_block(2));
-  EXPECT_TRUE(has_event("a repair copies its data"));
+TEST_F(RemovedReplicas, AreCopiedBeforeTheyExit) { expect_repair(); }
+
+TEST_F(RemovedReplicas, AreCopiedAfterARestart) {
+  for (SimulatedServer* replica : replicas_) restart_server(*replica);
+  cluster_.advance_time(30s);
+  expect_repair();
+}
+
+TEST_F(RemovedReplicas, AreCopiedAfterAReboot) {
+  for (SimulatedServer* replica : replicas_) reboot_server(*replica);
+  cluster_.advance_time(30s);
+  expect_repair();
+}
+
+TEST_F(RemovedReplicas, AreCopiedAfterARebootWithOneOldDisk) {
+  for (SimulatedServer* replica : replicas_) replica->crash(CrashKind::kPowerLoss);
+  replicas_[0]->get_device().restore_image(old_image_);
+  for (SimulatedServer* replica : replicas_) replica->start();
+  cluster_.advance_time(1s);
+  expect_repair();
+}
+
+TEST_F(RemovedReplicas, AreNoSourceWithOnlyAnOldDisk) {
+  for (SimulatedServer* replica : replicas_) replica->crash(CrashKind::kPowerLoss);
+  replicas_[0]->get_device().restore_image(old_image_);
+  replicas_[0]->start();
+  cluster_.advance_time(1s);
+  return_servers();
+  cluster_.advance_time(2min);
+  EXPECT_FALSE(cluster_.read_block(pool_id_, 0).ok());
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 1s));
+}
+
+TEST_F(RemovedReplicas, ReportTheSizeOfTheirRepair) {
+  return_servers();
+  ASSERT_TRUE(cluster_.wait_until([&] { return !cluster_.get_pool_status(pool_id_).moves().empty(); }, 2min, 0s));
+  EXPECT_GT(cluster_.get_pool_status(pool_id_).moves(0).remaining_bytes(), 0);
+}
+
+class ThreeRemovedReplicas : public RemovedReplicas {
+ protected:
+  ThreeRemovedReplicas() : RemovedReplicas(3) {}
+};
+
+TEST_F(ThreeRemovedReplicas, MinorityWaitsForTheOthersUntilTheLossIsAccepted) {
+  for (const size_t index : {1, 2}) replicas_[index]->crash();
+  return_servers();
+  EXPECT_FALSE(wait_for_exits());
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 1s));
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
+  EXPECT_TRUE(wait_for_exits());
+}
+
+class RemovedVoterMajority : public RemovedReplicas {
+ protected:
+  explicit RemovedVoterMajority(uint32_t copy_count = 3) : RemovedReplicas(copy_count, 5) {}
+};
+
+TEST_F(RemovedVoterMajority, IsCopiedIfItHasNotMovedTheShard) { expect_repair(); }
+
+TEST_F(RemovedVoterMajority, KnownIssueIsNoSourceAfterItHasMovedTheShard) {
+  replicas_[0]->crash();
+  cluster_.advance_time(2min);
+  return_servers();
+  EXPECT_TRUE(wait_for_exits());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_write_readable()), "is_write_readable");
+  EXPECT_FALSE(cluster_.read_block(pool_id_, 0, 1).ok());
+}
+
+class RemovedVoterMajorityWithTwoCopies : public RemovedVoterMajority {
+ protected:
+  RemovedVoterMajorityWithTwoCopies() : RemovedVoterMajority(2) {}
+};
+
+TEST_F(RemovedVoterMajorityWithTwoCopies, KnownIssueIsNoSource) {
+  return_servers();
+  EXPECT_TRUE(wait_for_exits());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_write_readable()), "is_write_readable");
+  EXPECT_FALSE(cluster_.read_block(pool_id_, 0, 1).ok());
 }
 
 TEST_F(RemovedReplicas, AreNoLossToAcceptWhileTheyRun) {

@@ -38,6 +38,7 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
   GatewayRevocation result;
   std::set<std::string> named_hosts;
   std::set<std::string> connected_hosts;
+  std::set<std::string> idle_hosts;
   Status status;
   co_await run_in_parallel(runtime_, servers->size(), kBroadcastWindowSize, [&](size_t index) -> Task<> {
     const proto::ServerRef& server = (*servers)[index].server();
@@ -48,6 +49,7 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
       result.may_be_unnamed |= response->may_have_unnamed_gateway();
       if (!response->gateway_host().empty()) named_hosts.insert(response->gateway_host());
       connected_hosts.insert(response->connected_unnamed_hosts().begin(), response->connected_unnamed_hosts().end());
+      idle_hosts.insert(response->idle_unnamed_hosts().begin(), response->idle_unnamed_hosts().end());
       result.unnamed_gateway_hosts.insert(response->unnamed_gateway_hosts().begin(),
                                           response->unnamed_gateway_hosts().end());
     } else if (absl::IsUnimplemented(response.status())) {
@@ -60,7 +62,8 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
   if (result.silent_servers.size() == servers->size())
     co_return absl::UnavailableError("no server confirmed the change");
   if (!named_hosts.empty() || result.closed_link_count > 0) {
-    result.may_be_unnamed = false;
+    result.may_be_unnamed =
+        std::ranges::any_of(named_hosts, [&](const std::string& host) { return idle_hosts.contains(host); });
     std::erase_if(result.unnamed_gateway_hosts, [&](const std::string& host) {
       return !named_hosts.contains(host) || !connected_hosts.contains(host);
     });
@@ -110,8 +113,8 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
       if (is_effective) co_return result;
       if (result->unnamed_gateway_hosts.empty()) {
         co_return absl::FailedPreconditionError(
-            fmt::format("the name '{}' is revoked, but no server knows it, and that host may run an idle gateway of "
-                        "version 0.3.0; stop the host, or run `fedpool secret rotate`, which cuts off all of those",
+            fmt::format("the name '{}' is revoked, but that host may run an idle gateway of version 0.3.0; stop the "
+                        "host, or run `fedpool secret rotate`, which cuts off all of those",
                         gateway_name));
       }
       co_return absl::FailedPreconditionError(

@@ -64,6 +64,9 @@ class StorageServer final : public Server {
         offer_timer_(runtime, [this] {
           reviewed_keys_ = options_.secret.get_keys();
           secondary_secret_peer_ = endpoint_->review_links().secondary_key_peer.substr(0, kMaxNameLength);
+          proto::SetGatewayGenerationRequest::Response hosts;
+          access_policy_.add_gateway_hosts("", hosts);
+          unnamed_gateways_->update_hosts(hosts);
           publish_offer();
         }) {}
 
@@ -225,6 +228,7 @@ class StorageServer final : public Server {
     response.set_closed_link_count(endpoint_->review_links().closed_count);
     access_policy_.add_gateway_hosts(request.name(), response);
     response.set_may_have_unnamed_gateway(unnamed_gateways_->has_accepted_key());
+    for (const std::string& host : unnamed_gateways_->get_idle_hosts()) response.add_idle_unnamed_hosts(host);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_->wait_for_cluster_save());
     co_return response;
   }

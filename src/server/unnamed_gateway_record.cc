@@ -16,6 +16,7 @@ UnnamedGatewayRecord::UnnamedGatewayRecord(store::MetadataStore& metadata, rpc::
     : metadata_(metadata), secret_(std::move(secret)) {
   if (const std::optional<std::string> value = metadata_.get_metadata(kMetadataKey)) {
     keys_.ParseFromString(*value);
+    idle_hosts_.insert(keys_.hosts().begin(), keys_.hosts().end());
     return;
   }
   if (!is_first_start) {
@@ -27,6 +28,16 @@ UnnamedGatewayRecord::UnnamedGatewayRecord(store::MetadataStore& metadata, rpc::
 void UnnamedGatewayRecord::add_key(uint32_t fingerprint) {
   if (std::ranges::count(keys_.fingerprints(), fingerprint) > 0 || !is_accepted(fingerprint)) return;
   keys_.add_fingerprints(fingerprint);
+  commits_.spawn(save_keys());
+}
+
+void UnnamedGatewayRecord::update_hosts(const proto::SetGatewayGenerationRequest::Response& seen) {
+  for (const std::string& host : seen.unnamed_gateway_hosts()) idle_hosts_.erase(host);
+  if (!has_accepted_key()) idle_hosts_.clear();
+  std::set<std::string> hosts = idle_hosts_;
+  hosts.insert(seen.connected_unnamed_hosts().begin(), seen.connected_unnamed_hosts().end());
+  if (std::ranges::equal(hosts, keys_.hosts())) return;
+  keys_.mutable_hosts()->Assign(hosts.begin(), hosts.end());
   commits_.spawn(save_keys());
 }
 

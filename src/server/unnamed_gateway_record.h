@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/task_scope.h"
 #include "rpc/cluster_secret.h"
 #include "server/server.pb.h"
@@ -16,6 +18,10 @@ class UnnamedGatewayRecord {
   void add_key(uint32_t fingerprint);
   // False again after a rotation of the secret.
   [[nodiscard]] bool has_accepted_key() const;
+  // `seen` has the hosts that this process knows. Call it periodically.
+  void update_hosts(const proto::SetGatewayGenerationRequest::Response& seen);
+  // See SetGatewayGenerationRequest.Response.idle_unnamed_hosts.
+  [[nodiscard]] const std::set<std::string>& get_idle_hosts() const { return idle_hosts_; }
 
  private:
   [[nodiscard]] bool is_accepted(uint32_t fingerprint) const;
@@ -24,6 +30,7 @@ class UnnamedGatewayRecord {
   store::MetadataStore& metadata_;
   rpc::ClusterSecret secret_;
   proto::UnnamedGatewayKeys keys_;
+  std::set<std::string> idle_hosts_;
   TaskScope commits_;
 };
 

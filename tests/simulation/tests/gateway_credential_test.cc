@@ -231,6 +231,30 @@ TEST_F(UnnamedGateway, FailsTheRevocationOfANamedOneOnItsHostUntilItStops) {
   EXPECT_OK(cluster.run_task(cluster.get_admin().revoke_gateway("named")));
 }
 
+TEST_F(UnnamedGateway, FailsTheRevocationOfANamedOneOnItsHostAfterARestartUnlessItHadStopped) {
+  const auto named_endpoint =
+      rpc::create_endpoint(process, {.secret = secret, .identity = {.name = "named", .is_gateway = true}}).value();
+  SimulatedServer& server = cluster.get_server(latest.replicas(0).server().name());
+  const auto restart_and_revoke = [&] {
+    cluster.advance_time(3s);
+    server.crash();
+    server.start();
+    cluster.advance_time(5s);
+    EXPECT_OK(
+        cluster.run_task(named_endpoint->call(server.get_options().listen_address, proto::GetClusterRecordRequest())));
+    return cluster.run_task(cluster.get_admin().revoke_gateway("named"));
+  };
+  const auto report_traffic = [&](rpc::Endpoint& gateway) {
+    cluster.run_task(gateway.call(server.get_options().listen_address, proto::ReportTrafficRequest())).IgnoreError();
+    cluster.advance_time(3s);
+  };
+  report_traffic(*rpc::create_endpoint(process, {.secret = secret}).value());
+  ASSERT_OK(restart_and_revoke());
+  ASSERT_OK(cluster.run_task(cluster.get_admin().issue_gateway_credential("named", secret)));
+  report_traffic(*endpoint);
+  EXPECT_THAT(restart_and_revoke(), has_error(absl::StatusCode::kFailedPrecondition, "secret rotate"));
+}
+
 TEST_F(UnnamedGateway, FailsTheRevocationOfAnIdleNamedOneOnItsHost) {
   ASSERT_OK(send_fence(latest));
   const auto named_endpoint =

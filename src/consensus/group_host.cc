@@ -60,7 +60,9 @@ class Host final : public GroupHost, private ReplicaOwner {
 
   Task<Status> record_destruction(GroupId group_id) override {
     if (replicas_.contains(group_id) || is_destroyed(group_id)) co_return absl::OkStatus();
-    add_tombstone(group_id).set_is_destroyed(true);
+    Tombstone& tombstone = add_tombstone(group_id);
+    tombstone.set_is_destroyed(true);
+    tombstone.set_is_missed(true);
     std::vector<store::MetadataChange> changes{{std::string(kTombstonesKey), tombstones_.SerializeAsString()}};
     co_return co_await context_.metadata.commit_metadata(std::move(changes));
   }
@@ -140,10 +142,17 @@ class Host final : public GroupHost, private ReplicaOwner {
   Tombstone& add_tombstone(GroupId group_id) {
     auto& tombstones = *tombstones_.mutable_tombstones();
     const auto previous = std::ranges::find(tombstones, to_number(group_id), &Tombstone::group_id);
+    const bool is_missed = previous != tombstones.end() && previous->is_missed();
     if (previous != tombstones.end()) tombstones.erase(previous);
-    if (tombstones.size() == kMaxTombstoneCount) tombstones.erase(tombstones.begin());
+    if (tombstones.size() == kMaxTombstoneCount) {
+      // Half of the entries are reserved for destructions that a server has missed.
+      const bool is_reserve_full = 2 * std::ranges::count_if(tombstones, &Tombstone::is_missed) > kMaxTombstoneCount;
+      tombstones.erase(is_reserve_full ? tombstones.begin()
+                                       : std::ranges::find_if_not(tombstones, &Tombstone::is_missed));
+    }
     Tombstone& tombstone = *tombstones.Add();
     tombstone.set_group_id(to_number(group_id));
+    tombstone.set_is_missed(is_missed);
     return tombstone;
   }
 

@@ -1,6 +1,7 @@
 // Servers that return after the directory has forgotten the deletion of their pool.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/parallel.h"
@@ -120,17 +121,15 @@ TEST(MissedDeletion, IsNotAssumedForARegistrationThatARebuildHasLost) {
   EXPECT_OK(cluster.run_task(make_client(4).register_pool(pool, 1, /*was_registered=*/true, &position)));
 }
 
-// The parameter says whether the voters of the pool are lost too.
-class DirectoryLoss : public testing::TestWithParam<bool> {};
-
-TEST_P(DirectoryLoss, DoesNotUndoAMissedDeletion) {
-  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
+// A member misses the deletion of its pool, `delete_others` runs, and the member returns to a new directory.
+void lose_directory_after_deletion(LoadedCluster& cluster, bool loses_pool_voters,
+                                   absl::FunctionRef<void()> delete_others) {
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = 400 * kMiB});
   cluster.advance_time(5s);
   const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
   std::vector<SimulatedServer*> lost = list_voters(cluster, cluster.get_directory_group_id());
   for (SimulatedServer* voter : voters) {
-    if (GetParam() && std::ranges::count(lost, voter) == 0) lost.push_back(voter);
+    if (loses_pool_voters && std::ranges::count(lost, voter) == 0) lost.push_back(voter);
   }
   const auto absent = std::ranges::find_if(cluster.get_servers(), [&](const SimulatedServer& server) {
     return !server.get_instance()->get_ledger().get_grants().empty() && std::ranges::count(lost, &server) == 0 &&
@@ -140,6 +139,7 @@ TEST_P(DirectoryLoss, DoesNotUndoAMissedDeletion) {
   absent->crash();
   ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
   cluster.advance_time(5s);
+  delete_others();
   std::vector<std::string> lost_names;
   for (SimulatedServer* server : lost) {
     server->crash();
@@ -151,7 +151,25 @@ TEST_P(DirectoryLoss, DoesNotUndoAMissedDeletion) {
   cluster.advance_time(10s);
   ASSERT_TRUE(cluster.run_task(cluster.get_admin().initialize_cluster()).value().is_new);
   absent->start();
-  expect_no_pool(cluster);
+}
+
+// The parameter says whether the voters of the pool are lost too.
+class DirectoryLoss : public testing::TestWithParam<bool> {
+ protected:
+  LoadedCluster cluster_{{.rack_count = 8, .servers_per_rack = 3}};
+};
+
+TEST_P(DirectoryLoss, DoesNotUndoAMissedDeletion) {
+  lose_directory_after_deletion(cluster_, GetParam(), [] {});
+  expect_no_pool(cluster_);
+}
+
+TEST(KnownIssue, NewDirectoryRevivesAPoolWhoseTombstonesAreDisplaced) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
+  lose_directory_after_deletion(cluster, /*loses_pool_voters=*/true, [&] { displace_tombstones(cluster); });
+  cluster.advance_time(3min);
+  const size_t pool_count = cluster.run_task(cluster.get_admin().list_pools()).value().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pool_count, 0), "pool_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutPoolVoters, DirectoryLoss, testing::Bool());

@@ -376,6 +376,20 @@ TEST_F(GroupHostTest, UnreachableVotersDeleteDestroyedGroupAfterTheyReturn) {
   expect_replicas(0, "");
 }
 
+TEST_F(GroupHostTest, RecordedDestructionOutlastsOrdinaryTombstones) {
+  add_servers(1, 1);
+  GroupHost& host = *servers[0].host;
+  ASSERT_OK(simulation.run_task(host.record_destruction(kGroupId)));
+  for (uint64_t number = 100; number < 1200; ++number) {
+    const GroupId group_id{number};
+    ASSERT_OK(simulation.run_task(host.create_group(group_id, GroupKind::kPool, "", {}, {})));
+    ASSERT_TRUE(simulation.wait_until([&] { return host.find_group(group_id)->is_leader(); }, 20s));
+    ASSERT_OK(simulation.run_task(host.find_group(group_id)->destroy_group()));
+  }
+  EXPECT_FALSE(host.is_destroyed(GroupId{100}));
+  EXPECT_TRUE(host.is_destroyed(kGroupId));
+}
+
 TEST_F(GroupHostTest, RebuildsOnlyAfterLostMajorityIsRemoved) {
   create_group(12, 12);
   simulation.advance_time(1s);

@@ -40,7 +40,7 @@ std::vector<VolumeInfo> make_volume_infos(const auto& pool) {
 template <typename Request>
 Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc::Endpoint& endpoint,
                                                            directory::DirectoryClient& directory, proto::PoolRef pool,
-                                                           Request request) {
+                                                           Request request, std::string* warning) {
   request.set_pool_id(pool.pool_id());
   consensus::LeaderClient client(runtime, endpoint, consensus::GroupId{pool.pool_id()},
                                  {pool.voters().begin(), pool.voters().end()});
@@ -71,6 +71,7 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
   }
   if constexpr (requires { response->warning(); }) {
     if (status.ok() && !response->warning().empty()) log_warning("{}", response->warning());
+    if (status.ok() && warning != nullptr) *warning = response->warning();
   }
   if (status.ok()) co_return response;
   if (!absl::IsUnavailable(status)) co_return status;
@@ -152,10 +153,11 @@ AdminClient::AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::v
       resolver_(runtime, endpoint, fleet_, directory_) {}
 
 template <typename Request>
-Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request) {
+Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request,
+                                                                   std::string* warning) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  auto response = co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request));
+  auto response = co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request), warning);
   FEDPOOL_CO_RETURN_IF_ERROR(translate_manager_status(response.status()));
   co_return response;
 }
@@ -221,12 +223,13 @@ Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request) {
   }
 }
 
-Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_name, TargetChange change) {
+Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_name, TargetChange change,
+                                                             std::string* warning) {
   if (change.ByteSizeLong() == 0) {
     co_return absl::InvalidArgumentError("nothing to change: give the capacity, IOPS, p99, copies or write percentage");
   }
   change.set_request_id(runtime_.get_random().draw_id<uint64_t>());
-  const auto response = co_await call_manager(pool_name, change);
+  const auto response = co_await call_manager(pool_name, change, warning);
   if (!response.ok()) co_return response.status();
   co_return response->target();
 }
@@ -235,12 +238,13 @@ Task<Status> AdminClient::accept_loss(std::string pool_name) {
   co_return (co_await call_manager(pool_name, proto::AcceptLossRequest())).status();
 }
 
-Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
+Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced, std::string* warning) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
   proto::DeletePoolRequest deletion;
   deletion.set_is_forced(is_forced);
-  const Status status = (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion)).status();
+  const Status status =
+      (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion, warning)).status();
   if (!absl::IsUnavailable(status)) co_return translate_manager_status(status);
   if (!is_forced) {
     co_return absl::UnavailableError(get_message(status) +
@@ -322,12 +326,12 @@ Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::s
 }
 
 Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, std::string volume_name,
-                                                       uint64_t size_bytes) {
+                                                       uint64_t size_bytes, std::string* warning) {
   proto::CreateVolumeRequest request;
   request.set_name(volume_name);
   request.set_size_bytes(size_bytes);
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
-  const Status status = (co_await call_manager(pool_name, request)).status();
+  const Status status = (co_await call_manager(pool_name, request, warning)).status();
   if (status.ok()) co_return CreateOutcome::kCreated;
   if (!absl::IsAlreadyExists(status)) co_return status;
   const Result<VolumeInfo> volume = co_await get_volume(pool_name, volume_name);
@@ -348,19 +352,21 @@ Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::str
   co_return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool_name, volume_name));
 }
 
-Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes) {
+Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
+                                        std::string* warning) {
   proto::ResizeVolumeRequest request;
   request.set_name(volume_name);
   request.set_size_bytes(size_bytes);
-  co_return (co_await call_manager(pool_name, request)).status();
+  co_return (co_await call_manager(pool_name, request, warning)).status();
 }
 
-Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volume_name, bool is_forced) {
+Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volume_name, bool is_forced,
+                                        std::string* warning) {
   proto::DeleteVolumeRequest request;
   request.set_is_forced(is_forced);
   request.set_name(volume_name);
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
-  co_return (co_await call_manager(pool_name, request)).status();
+  co_return (co_await call_manager(pool_name, request, warning)).status();
 }
 
 Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name) {
@@ -405,11 +411,12 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
   co_return listing;
 }
 
-Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string pool_name, std::string label) {
+Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string pool_name, std::string label,
+                                                                  std::string* warning) {
   FEDPOOL_CO_RETURN_IF_ERROR(validate_name(label));
   proto::IssueCredentialRequest request;
   request.set_identity(make_identity(pool_name, label));
-  const auto response = co_await call_manager(pool_name, request);
+  const auto response = co_await call_manager(pool_name, request, warning);
   if (!response.ok()) co_return response.status();
   co_return response->credential();
 }

@@ -71,7 +71,7 @@ struct GatewayCredential {
 struct GatewayRevocation {
   size_t closed_link_count = 0;
   std::set<std::string> unnamed_gateway_hosts;
-  // No server knows the name, and a gateway of version 0.3.0 may be idle.
+  // A gateway of version 0.3.0 may be idle on the host of the name, or on any host if no server knows the name.
   bool may_be_unnamed = false;
   // These learn of the revocation by gossip once they are reachable.
   std::vector<std::string> silent_servers;
@@ -93,7 +93,7 @@ Status refuse_harmful_maintenance(const std::vector<std::string>& effects);
 
 // Every administrative operation, for the command line, the HTTP API and the simulator. Calls may run concurrently;
 // the client must outlive them. Each may be repeated after kUnavailable or kDeadlineExceeded. Lists are sorted by name.
-// A `server_name` may also be a server's ID.
+// A `server_name` may also be a server's ID. `warning` is set if fewer racks than copies have stored a change.
 class AdminClient {
  public:
   // `runtime` and `endpoint` must outlive the client. `join_addresses` may contain dead and silent addresses.
@@ -132,12 +132,13 @@ class AdminClient {
   Task<Result<CreateOutcome>> create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run = false);
   Task<Result<PoolCreation>> create_and_assess_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run);
   // Returns the new target once it is committed.
-  Task<Result<proto::PoolTarget>> set_pool_target(std::string pool_name, TargetChange change);
+  Task<Result<proto::PoolTarget>> set_pool_target(std::string pool_name, TargetChange change,
+                                                  std::string* warning = nullptr);
   // See proto::AcceptLossRequest.
   Task<Status> accept_loss(std::string pool_name);
   // Deletes the volumes too. Unless `is_forced`, fails with kFailedPrecondition while one is attached, as
   // delete_volume() does.
-  Task<Status> delete_pool(std::string pool_name, bool is_forced = false);
+  Task<Status> delete_pool(std::string pool_name, bool is_forced = false, std::string* warning = nullptr);
   // These two report the last known values of a pool whose manager is silent.
   Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
   Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull, Page* page = nullptr);
@@ -147,16 +148,20 @@ class AdminClient {
   Task<Result<SloReport>> get_slo_report(std::string pool_name, Duration duration);
 
   // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size.
-  Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
-  Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes);
-  Task<Status> delete_volume(std::string pool_name, std::string volume_name, bool is_forced = false);
+  Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
+                                            std::string* warning = nullptr);
+  Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
+                             std::string* warning = nullptr);
+  Task<Status> delete_volume(std::string pool_name, std::string volume_name, bool is_forced = false,
+                             std::string* warning = nullptr);
   Task<Result<VolumeDetails>> get_volume_details(std::string pool_name, std::string volume_name);
   Task<Result<VolumeInfo>> get_volume(std::string pool_name, std::string volume_name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);
   Task<Result<VolumeListing>> list_all_volumes();
 
   // The identity of a credential is "POOL+LABEL". Issuing it again returns the same key.
-  Task<Result<proto::PoolCredential>> issue_credential(std::string pool_name, std::string label);
+  Task<Result<proto::PoolCredential>> issue_credential(std::string pool_name, std::string label,
+                                                       std::string* warning = nullptr);
   Task<Status> revoke_credential(std::string pool_name, std::string label);
   // Returns the labels.
   Task<Result<std::vector<std::string>>> list_credentials(std::string pool_name);
@@ -172,7 +177,8 @@ class AdminClient {
   static constexpr Duration kServerTimeout = 5s;
 
   template <typename Request>
-  Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request);
+  Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request,
+                                                        std::string* warning = nullptr);
   // Prefers the manager.
   template <typename Request>
   Task<Result<typename Request::Response>> call_voter(std::string pool_name, Request request);

@@ -149,11 +149,11 @@ Reply create_pool(const ApiCall& call) {
 }
 
 Reply set_pool_target(const ApiCall& call) {
-  co_return make_response(co_await call.admin.set_pool_target(call.names[0], get_target_change(call)));
+  co_return make_response(co_await call.admin.set_pool_target(call.names[0], get_target_change(call), call.warning));
 }
 
 Reply delete_pool(const ApiCall& call) {
-  co_return make_response(co_await call.admin.delete_pool(call.names[0], call.is_forced));
+  co_return make_response(co_await call.admin.delete_pool(call.names[0], call.is_forced, call.warning));
 }
 
 Reply accept_loss(const ApiCall& call) { co_return make_response(co_await call.admin.accept_loss(call.names[0])); }
@@ -176,16 +176,17 @@ Reply list_volumes(const ApiCall& call) {
 
 Reply create_volume(const ApiCall& call) {
   co_return make_creation_response(
-      co_await call.admin.create_volume(call.names[0], call.names[1], call.fields.at("size_bytes")));
+      co_await call.admin.create_volume(call.names[0], call.names[1], call.fields.at("size_bytes"), call.warning));
 }
 
 Reply resize_volume(const ApiCall& call) {
   co_return make_response(
-      co_await call.admin.resize_volume(call.names[0], call.names[1], call.fields.at("size_bytes")));
+      co_await call.admin.resize_volume(call.names[0], call.names[1], call.fields.at("size_bytes"), call.warning));
 }
 
 Reply delete_volume(const ApiCall& call) {
-  co_return make_response(co_await call.admin.delete_volume(call.names[0], call.names[1], call.is_forced));
+  co_return make_response(
+      co_await call.admin.delete_volume(call.names[0], call.names[1], call.is_forced, call.warning));
 }
 
 Reply list_credentials(const ApiCall& call) {
@@ -193,7 +194,7 @@ Reply list_credentials(const ApiCall& call) {
 }
 
 Reply issue_credential(const ApiCall& call) {
-  co_return make_response(co_await call.admin.issue_credential(call.names[0], call.names[1]));
+  co_return make_response(co_await call.admin.issue_credential(call.names[0], call.names[1], call.warning));
 }
 
 Reply revoke_credential(const ApiCall& call) {

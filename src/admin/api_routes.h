@@ -19,6 +19,7 @@ struct ApiCall {
   bool is_forced = false;
   uint32_t since_s = kDefaultSloDuration / 1s;
   Page page;
+  std::string* warning = nullptr;  // Becomes a header of the response.
 };
 
 struct ApiRoute {

@@ -133,7 +133,11 @@ Task<Result<HttpResponse>> call_route(const ApiRoute& route, ApiCall call, std::
   for (const std::string& name : call.names) FEDPOOL_CO_RETURN_IF_ERROR(validate_name(name));
   FEDPOOL_CO_RETURN_IF_ERROR(parse_query(route, query, call));
   FEDPOOL_CO_RETURN_IF_ERROR(parse_body(route, body, call));
-  co_return co_await route.handle_call(call);
+  std::string warning;
+  call.warning = &warning;
+  Result<HttpResponse> response = co_await route.handle_call(call);
+  if (response.ok() && !warning.empty()) response->headers["Fedpool-Warning"] = warning;
+  co_return response;
 }
 
 std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret, const rpc::SecretKey* previous_key,

@@ -2,7 +2,9 @@ openapi: 3.0.3
 info:
   title: fedpool
   version: "1"
-  description: Administration of a fedpool cluster. Every request may be repeated after a timeout or status 503.
+  description: >-
+    Administration of a fedpool cluster. Every request may be repeated after a timeout or status 503. A successful change of
+    a pool, volume or credential has the header Fedpool-Warning if fewer racks than the pool's copies have stored it.
 security:
   - bearerToken: []
 paths:

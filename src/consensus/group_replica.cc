@@ -288,6 +288,8 @@ void GroupReplica::notify_state_machine() {
     leadership_->is_started = true;
     state_machine_->start_leading(leadership_->term);
   }
+  // Voters that have all restarted remember no earlier loss of their quorum.
+  if (node_.get_leader() && !std::exchange(has_seen_leader_, true)) has_lost_quorum_ |= node_.is_leader();
   if (const auto& leader = node_.get_leader(); !leader) {
     has_lost_quorum_ |= !node_.has_responsive_majority();
   } else if (is_current() && std::exchange(has_lost_quorum_, false)) {

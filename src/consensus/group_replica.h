@@ -143,6 +143,7 @@ class GroupReplica final : public Group {
   bool is_snapshot_minimal_ = false;
   bool has_caught_up_ = false;
   bool has_lost_quorum_ = false;
+  bool has_seen_leader_ = false;
   std::string notified_config_;
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
   std::set<ServerId> compact_reader_ids_;  // The voters and learners that accept compact snapshots.

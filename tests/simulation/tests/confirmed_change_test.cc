@@ -1,5 +1,7 @@
 // Commands report success only for changes that every majority of a shard knows.
 
+#include "admin/api_tokens.h"
+#include "admin/http_api.h"
 #include "pool/member.pb.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -166,6 +168,15 @@ TEST_F(ChangeOfManager, DelaysADeletionAfterTheVotersHadNoQuorum) {
   expect_refused_deletion();
 }
 
+TEST_F(ChangeOfManager, DelaysADeletionAfterAllVotersHaveRestartedAtOnce) {
+  for (SimulatedServer* voter : list_voters_without_replica()) voter->crash();
+  cluster_.advance_time(1min);
+  cluster_.run_task(gateway_.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+  gateway_.get_process().pause();
+  for (SimulatedServer& server : cluster_.get_servers()) restart_server(server);
+  expect_refused_deletion();
+}
+
 TEST_F(ChangeOfManager, DoesNotDelayADeletionAfterTheCrashOfOneServer) {
   cluster_.get_server(cluster_.get_pool_status(pool_id_).manager()).crash();
   const TimePoint start_time = cluster_.get_simulation().get_time();
@@ -286,6 +297,26 @@ TEST_F(ChangeInThreeRacks, NeedsEveryRackForARevocationAndWarnsOtherwise) {
   follower_->start();
   cluster_.advance_time(5s);
   EXPECT_THAT(cluster_.run_task(admin_.revoke_credential("db", "old")), has_error(StatusCode::kNotFound, "old"));
+}
+
+TEST_F(ChangeInThreeRacks, WarnsHttpClients) {
+  const rpc::ClusterSecret secret("secret");
+  const auto get_warning = [&](const std::string& method, const std::string& path, const std::string& body = "") {
+    const std::string token = admin::derive_token(secret.get_primary_key(), admin::Role::kAdministrator);
+    admin::HttpResponse response = cluster_.run_task(
+        admin::handle_http_request(admin_, secret, {method, "/api/v1/pools/db" + path, "Bearer " + token, body}));
+    EXPECT_LT(response.status_code, 300) << response.body;
+    return response.headers.try_emplace("Fedpool-Warning", "absent").first->second;
+  };
+  EXPECT_EQ(get_warning("PUT", "/volumes/first", R"({"size_bytes": 4096})"), "absent");
+  follower_->crash();
+  const auto is_warning = testing::HasSubstr("only 2 of 3 racks");
+  EXPECT_THAT(get_warning("PUT", "/volumes/second", R"({"size_bytes": 4096})"), is_warning);
+  EXPECT_THAT(get_warning("PATCH", "/volumes/second", R"({"size_bytes": 8192})"), is_warning);
+  EXPECT_THAT(get_warning("DELETE", "/volumes/second"), is_warning);
+  EXPECT_THAT(get_warning("PUT", "/credentials/new"), is_warning);
+  EXPECT_THAT(get_warning("PATCH", "", R"({"iops": 50})"), is_warning);
+  EXPECT_THAT(get_warning("DELETE", ""), is_warning);
 }
 
 TEST(PoolCreation, WaitsForASecondVoterBeyondSeveralFailureDetections) {

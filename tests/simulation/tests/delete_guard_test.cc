@@ -1,6 +1,7 @@
 // What a manager knows of attachments after failures, and when it deletes without force.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "admin/manager_attempt.h"
@@ -46,6 +47,15 @@ TEST_F(DeleteGuard, OutlastsAGatewayThatDiesWithTheManager) {
   EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_pool("db")), has_error(StatusCode::kFailedPrecondition));
   cluster_.advance_time(15s);
   EXPECT_OK(delete_volume());
+}
+
+// See journal/bug-delete-guard-expires.md.
+TEST_F(DeleteGuard, KnownIssueExpiresWhileTheGatewayIsCutOff) {
+  attach_volume();
+  cluster_.get_network().isolate({&gateway_.get_process()});
+  cluster_.get_network().reset_connections(gateway_.get_process());
+  cluster_.advance_time(40s);
+  EXPECT_NONFATAL_FAILURE(expect_refusal(), "attached on gateway-0");
 }
 
 TEST_F(DeleteGuard, EndsWithADetachmentDuringAnElection) {

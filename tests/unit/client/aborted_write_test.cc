@@ -390,6 +390,19 @@ TEST_F(AbortedWrite, PendingWriteIsNotReadBeforeItSurvivesTheRemovalOfAMajority)
   EXPECT_TRUE(std::ranges::equal(*simulation.run_task(writer.volume.read(0, expected.size())), expected));
 }
 
+TEST_F(AbortedWrite, KnownIssuePendingWriteIsReadAfterAConfigChange) {
+  create_shard(3, 0);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  cut_links(writer, {0});
+  servers[0].process.pause();
+  start_write(writer, kBlock, 2);
+  simulation.advance_time(1s);
+  commit_config(replication::renew_config(config));
+  simulation.advance_time(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(writer, kBlock), 1), "Which is: 2");
+}
+
 TEST_F(AbortedWrite, PendingWriteStaysVisibleOnceItWasRead) {
   create_shard(4, 0);
   Gateway& writer = add_gateway();

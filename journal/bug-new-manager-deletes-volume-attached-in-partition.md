@@ -9,6 +9,5 @@
 - **Rejected:** waiting after every election delays deletions after each restart. The duration of the election would mistake a slow
   host for a partition, and a restarted manager does not know it.
 - **Cost:** an unforced deletion takes up to 30 s after the voters have regained a quorum. One optional protocol field.
-- **What remains:** voters that all start within about a second see no silence. Their manager knows the committed attachments, and
-  waits 7 s for others. Voters of 0.4.0 report no lost quorum.
+- **What remains:** voters of 0.4.0 report no lost quorum. A [restart of all voters](bug-delete-guard-after-restart-of-all-voters.md) was fixed later.
 - **Tests:** `ChangeOfManager`, `tests/reproductions/new_manager_deletes_volume_attached_in_partition.py`.

@@ -19,6 +19,6 @@
 - **What remains:** those two scripts need exit code 0 from `volume create`, `resize` and `delete` with one of three racks down, and
   then destroy the other two. The third rack has the same state with and without the change, so no protocol keeps it:
   `tests/reproductions/rebuild_loses_confirmed_change.py`. For `credential issue` and `pool set`, success is a choice: their loss
-  is visible, and `pool set` is a remedy in that outage. An HTTP client gets no warning; its gateway logs it.
+  is visible, and `pool set` is a remedy in that outage. An HTTP client gets the warning [in a header](bug-http-change-lacks-warning.md).
 - **Cost:** `credential revoke` exits 1 while the pool has fewer racks than copies. Six responses have a new field.
 - **Test:** `ChangeInThreeRacks.NeedsEveryRackForARevocationAndWarnsOtherwise`.

@@ -42,7 +42,6 @@ longer needs the operator. W regains no vote in any group.
 After `pool accept-loss`, the manager disowned W's grants, so W erased the only copies of its writes. It now disowns no grant of a
 removed server, and records the event `removed_server_returned`.
 
-- **Not covered:** W is no source after a restart, or if it was a majority of the voters and may have moved the shard. The shard then
-  waits for `pool accept-loss`, as before.
+- **Not covered at first:** [a restart of W, and a majority of the voters](bug-removed-server-is-no-source.md).
 - **Cost:** a removed server exits 1 s later, up to 30 s if a manager is silent, or after the repair.
 - **Tests:** `RemovedReplicas`, and the script.

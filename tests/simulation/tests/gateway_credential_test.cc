@@ -1,5 +1,7 @@
 // What the holder of a gateway credential can make a member believe.
 
+#include <gtest/gtest-spi.h>
+
 #include "replication/config_relay.h"
 #include "replication/epoch.h"
 #include "replication/replication.pb.h"
@@ -253,6 +255,23 @@ TEST_F(UnnamedGateway, FailsTheRevocationOfANamedOneOnItsHostAfterARestartUnless
   ASSERT_OK(cluster.run_task(cluster.get_admin().issue_gateway_credential("named", secret)));
   report_traffic(*endpoint);
   EXPECT_THAT(restart_and_revoke(), has_error(absl::StatusCode::kFailedPrecondition, "secret rotate"));
+}
+
+TEST_F(UnnamedGateway, KnownIssueIsMissedBesideANamedOneIfItIsIdleSinceAnUpgrade) {
+  ASSERT_OK(send_fence(latest));
+  cluster.advance_time(3s);
+  SimulatedServer& server = cluster.get_server(latest.replicas(0).server().name());
+  std::vector<store::MetadataChange> changes = {{"server/unnamed_gateway_keys"}};
+  ASSERT_OK(cluster.run_task(server.get_instance()->get_store().commit_metadata(changes)));
+  server.crash();
+  server.start();
+  cluster.advance_time(5s);
+  const auto named_endpoint =
+      rpc::create_endpoint(process, {.secret = secret, .identity = {.name = "named", .is_gateway = true}}).value();
+  ASSERT_OK(
+      cluster.run_task(named_endpoint->call(server.get_options().listen_address, proto::GetClusterRecordRequest())));
+  const bool is_successful = cluster.run_task(cluster.get_admin().revoke_gateway("named")).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_successful), "is_successful");
 }
 
 TEST_F(UnnamedGateway, FailsTheRevocationOfAnIdleNamedOneOnItsHost) {

@@ -24,6 +24,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Two checks misjudged blocks without a reachable copy](bug-checker-misjudges-lost-blocks.md)
 - [A clone and its original were in disjoint majorities](bug-cloned-disk-stale-read.md)
 - [A closed connection overwrote a write of an open one](bug-closed-connection-overtakes-open-one.md)
+- [A completed `pool delete` reported a lost quorum](bug-completed-pool-delete-reports-failure.md)
 - [A pool was refused because a concurrent creation took its planned room](bug-concurrent-creation-refuses-feasible-pool.md)
 - [Two concurrent maintenance commands are both admitted](bug-concurrent-maintenance-both-admitted.md)
 - [The history of a config overflows (partly open)](bug-config-history-overflows.md)
@@ -45,6 +46,8 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [The title of a hidden dashboard stays healthy](bug-dashboard-stale-title.md)
 - [An unreachable pool shows 0 B and idle](bug-dashboard-unknown-values.md)
 - [The delete guard forgets attachments](bug-delete-guard-after-manager-change.md)
+- [The delete guard missed a client after a restart of all voters](bug-delete-guard-after-restart-of-all-voters.md)
+- [The delete guard expires while a gateway is cut off (open)](bug-delete-guard-expires.md)
 - [The delete guard misses an attachment just after a partition](bug-delete-guard-misses-attachment-after-partition.md)
 - [The delete guard misses a new attachment](bug-delete-guard-misses-new-attachment.md)
 - [A volume in use through a gateway of 0.3.0 was deleted without `--force`](bug-delete-guard-misses-old-gateway.md)
@@ -57,6 +60,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A gateway drops the present pool for a deleted one](bug-deleted-pool-serves-attachment.md)
 - [A slow reader lost its replies after DISC](bug-disc-cuts-off-slow-reader.md)
 - [The original of a resumed disk copy rolled back acknowledged writes](bug-disk-copy-at-same-address.md)
+- [A disk copy on other storage passed for a reboot](bug-disk-copy-behind-partition.md)
 - [A disk copy that took its address on another host lost writes](bug-disk-copy-on-renamed-host.md)
 - [A TLS client with a round trip over 1 s starves beside a second gateway](bug-distant-tls-client-starves.md)
 - [A namesake hides a server that is down](bug-down-server-hidden-by-namesake.md)
@@ -74,6 +78,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A restart trusted cached writes that had never reached the disk](bug-failed-sync-trusted-after-restart.md)
 - [A group of three racks shrank to five voters during a power loss](bug-failed-voter-dropped.md)
 - [A failed write hid a block, or took effect late](bug-failed-write-hides-block.md)
+- [A failed write hides its block in a long tail, or beside a full replica (open)](bug-failed-write-in-long-tail.md)
 - [Failed writes returned after a cancelled reduction of the copy count](bug-failed-write-returns-after-cancelled-reduction.md)
 - [A failed write replaced an acknowledged one after restarts](bug-failed-write-returns-after-restart.md)
 - [A failed write returned although an absent member had the previous contents](bug-failed-write-returns-with-two-copies.md)
@@ -107,6 +112,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A pool stayed healthy with a copy on a dead standby](bug-healthy-with-write-on-dead-standby.md)
 - [A pool with an unreadable block was only degraded](bug-hidden-block-reported-as-degraded.md)
 - [The HTTP API needs one of the original join addresses](bug-http-api-needs-original-join-address.md)
+- [HTTP clients were not warned of a change that too few racks have stored](bug-http-change-lacks-warning.md)
 - [The HTTP header limit applies per segment](bug-http-header-limit-not-cumulative.md)
 - [`PUT /api/v1/cluster` needs the first join server](bug-http-init-needs-original-join-address.md)
 - [One HTTP request aborts the gateway](bug-http-trailer-aborts-gateway.md)
@@ -122,6 +128,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [The writes of a killed TLS client went on and replaced acknowledged ones](bug-killed-tls-client-stale-write.md)
 - [The 10 s after NBD_CMD_DISC restarted when a waiting connection began](bug-late-write-after-disconnect.md)
 - [The latency alert fired for large requests](bug-latency-alert-fires-for-large-requests.md)
+- [A failed long trim zeroed its blocks in read-only mode](bug-long-trim-in-read-only-mode.md)
 - [Failing reads turned an unavailable pool into a degraded one](bug-lost-block-reported-as-degraded.md)
 - [A repair waited indefinitely for a removed server](bug-lost-last-write-blocks-repair.md)
 - [A gateway keeps a volume map that a rebuild has lost](bug-lost-resize-splits-volume-map.md)
@@ -142,15 +149,17 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Namesakes on other hosts ended the guard against deletions](bug-namesake-ends-delete-guard.md)
 - [A namesake let one old disk fork a group](bug-namesake-forks-group.md)
 - [A new server passed for the replaced disk of its stopped namesake](bug-namesake-on-another-host.md)
+- [A namesake let a failed write take effect](bug-namesake-revives-failed-write.md)
 - [Servers that changed their addresses in turn lost each other](bug-new-address-saved-late.md)
 - [A reboot at a new address waits for a manager (open)](bug-new-address-without-manager.md)
+- [A new directory revives a deleted pool (narrowed)](bug-new-directory-forgets-deletion.md)
 - [A new manager deletes a volume that was attached during a partition](bug-new-manager-deletes-volume-attached-in-partition.md)
 - [A new pool takes the name of an existing one after a loss of the directory](bug-new-pool-takes-name-after-directory-loss.md)
 - [A server that joins through an empty server attracts nothing](bug-new-server-attracts-nothing.md)
 - [An old disk counted as intact after its copy had resumed](bug-old-disk-after-resumption.md)
 - [A founder whose disk is known to be old leads beside an empty server](bug-old-founder-leads-beside-empty-server.md)
 - [A gateway of 0.3.0 acknowledges writes on too few copies](bug-old-gateway-acknowledges-two-copies.md)
-- [A gateway of 0.4.0 or 0.3.0 needs a link between the replicas after a confirmation (open)](bug-old-gateway-needs-peer-link.md)
+- [A gateway of 0.4.0 or 0.3.0 needed a link between the replicas after a confirmation](bug-old-gateway-needs-peer-link.md)
 - [A gateway of 0.4.0 or 0.3.0 read from the original of a copied disk](bug-old-gateway-reads-original-disk.md)
 - [The seal of an old gateway hides a block (open)](bug-old-gateway-seal-hides-block.md)
 - [A manager of version 0.3.0 deletes an attached volume](bug-old-manager-deletes-attached-volume.md)
@@ -158,15 +167,18 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A backup of a confirmed voter forked its group](bug-old-voter-forks-group.md)
 - [A pool with one copy missed the IOPS that it was granted](bug-one-copy-pool-misses-iops.md)
 - [An outdated directory entry made a rebuild report a loss](bug-outdated-directory-reports-loss.md)
+- [A rebuild served earlier data if exactly half of an outdated roster was removed](bug-outdated-roster-with-half-removed.md)
 - [The overcommit check excused a restart with less index memory](bug-overcommit-check-exemptions.md)
 - [An overlapping start hid an old disk](bug-overlapping-start-hides-old-disk.md)
 - [After a partition, a gateway stored its queued writes over acknowledged ones](bug-partitioned-gateway-stale-write.md)
 - [Two `cluster init` commands create two clusters after a partition during the start](bug-partitioned-inits-create-two-clusters.md)
 - [A resumed gateway replayed the writes of a closed TLS connection](bug-paused-gateway-stale-write.md)
 - [A paused client slows the large requests of its pool's other connections](bug-paused-reader-slows-large-writes.md)
+- [A paused survivor served overwritten data](bug-paused-survivor-serves-overwritten-data.md)
 - [A TLS client that read late degraded its pool](bug-paused-tls-client-degrades-pool.md)
 - [A paused TLS client was disconnected](bug-paused-tls-client-disconnected.md)
 - [A peer without an epoch record blocked a resumption (fixed for new grants)](bug-peer-without-epoch-record.md)
+- [A pending `pool accept-loss` discarded later writes](bug-pending-loss-discards-later-writes.md)
 - [`pool delete` takes a rejecting firewall for stopped replicas](bug-pool-delete-takes-rejecting-firewall-for-stop.md)
 - [Without a directory, `pool show` gave an incomplete remedy and a target of 0](bug-pool-show-misleads-without-directory.md)
 - [With many small pools, one failure filled the metadata maps](bug-pools-fill-metadata.md)
@@ -184,7 +196,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [After a raise of the p99, the status claims latencies that never occurred](bug-raised-p99-reports-false-latency.md)
 - [A raised target that does not fit releases capacity](bug-raised-target-releases-grants.md)
 - [A read failed although each block had two intact copies](bug-read-fails-with-intact-copies.md)
-- [Reads that fail in read-only mode (open)](bug-read-only-mode-fails-reads.md)
+- [Reads failed in read-only mode](bug-read-only-mode-fails-reads.md)
 - [A pool that served reads was reported unavailable](bug-read-only-pool-reported-unavailable.md)
 - [A gateway kept its read-only route, and an acknowledged write was lost](bug-read-only-route-loses-acknowledged-write.md)
 - [A value that was read disappears after the removal of its holders](bug-read-value-disappears-after-removal.md)
@@ -219,8 +231,10 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A timeout counts as proof that a server is gone](bug-remove-takes-timeout-for-silence.md)
 - [One wrong view defeats the removal guard](bug-remove-trusts-one-isolated-server.md)
 - [The status advises a removal that has been done](bug-removed-pool-advises-removal.md)
+- [Removed servers that returned were no source after a restart, or with a majority of the voters](bug-removed-server-is-no-source.md)
 - [Writes to servers that were removed while they ran are lost](bug-removed-server-still-serves.md)
 - [A renamed rack leaves a server that is down for ever](bug-renamed-rack-reports-down-server.md)
+- [A repair from removed servers showed as 100% copied](bug-repair-from-removed-servers-shows-complete.md)
 - [Another owner's fence admitted the original of a copied disk](bug-repeated-epoch-admits-original-disk.md)
 - [IOPS that were raised in a full cluster were never met](bug-replan-strands-raised-iops.md)
 - [After a restart, one lost block stopped the salvage of others](bug-restart-forgets-recoverable-blocks.md)
@@ -232,7 +246,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A returning server had no space for its seals, and never caught up](bug-returning-server-lacks-seal-space.md)
 - [A revocation was ignored after a long partition](bug-revocation-ignored-after-partition.md)
 - [`gateway revoke` keeps failing after the last gateway of 0.3.0 has stopped](bug-revoke-fails-after-old-gateway-stops.md)
-- [`gateway revoke` misses an idle gateway of 0.3.0 beside a newer one (open)](bug-revoke-misses-idle-old-gateway-beside-new-one.md)
+- [`gateway revoke` misses an idle gateway of 0.3.0 beside a newer one (narrowed)](bug-revoke-misses-idle-old-gateway-beside-new-one.md)
 - [`gateway revoke` missed an idle gateway of 0.3.0](bug-revoke-misses-idle-old-gateway.md)
 - [`gateway revoke` missed a gateway of 0.3.0 beside an idle newer one](bug-revoke-misses-old-gateway-beside-idle-one.md)
 - [`gateway revoke` reports success, and a gateway of 0.3.0 keeps writing](bug-revoke-misses-old-gateway.md)
@@ -268,6 +282,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [`pool slo` ignored failed block status requests](bug-slo-ignores-failed-block-status.md)
 - [`pool slo` counted misses after a stopped gateway's volume was served again](bug-slo-misses-after-gateway-restart.md)
 - [A bad sector with slow errors blocked a drain](bug-slow-bad-sector-blocks-drain.md)
+- [A reader closed the connection of a writer on a slow link](bug-slow-gateway-link-closes-connection.md)
 - [An overload failed requests with every server up](bug-slow-link-amplifies-writes.md)
 - [More than one object per 64 KiB fills the block index (open)](bug-small-objects-fill-index.md)
 - [A small server that joins stopped volume creation in unrelated pools](bug-small-server-blocks-volumes.md)
@@ -279,7 +294,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A search waited for the replaced disk of a renamed host](bug-stale-host-id-blocks-disk-replacement.md)
 - [An attachment without a manager missed a confirmed change](bug-stale-layout-without-manager.md)
 - [A seal that never reached a majority aborted a value that was read](bug-stale-seal-aborts-read-value.md)
-- [A stalled disk and a slow link block reads (open)](bug-stalled-disk-and-slow-link-block-reads.md)
+- [A stalled disk and a slow link blocked reads](bug-stalled-disk-and-slow-link-block-reads.md)
 - [A stalled disk and a deep write queue made reads fail](bug-stalled-disk-blocks-reads.md)
 - [A stalled standby with writes counts as drained](bug-stalled-standby-counts-as-drained.md)
 - [With a stalled disk, writes to several volumes failed late](bug-stalled-writes-time-out-per-volume.md)
@@ -313,6 +328,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A small unaligned write could not replace a lost block](bug-unaligned-overwrite-of-lost-block.md)
 - [An unaligned write of a closed connection took effect after later reads](bug-unaligned-write-after-reconnect.md)
 - [A pool was unavailable whenever no voter answered](bug-unavailable-without-voters.md)
+- [An unconfirmed pool deletion made `volume list` fail](bug-unconfirmed-deletion-fails-volume-list.md)
 - [An unconfirmed deletion frees the pool's name](bug-unconfirmed-deletion-frees-pool-name.md)
 - [An empty server at a join address stands for the cluster](bug-unjoined-server-answers-for-cluster.md)
 - [One pool's unmet target refuses every maintenance](bug-unmet-target-refuses-maintenance.md)

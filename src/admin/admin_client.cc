@@ -272,7 +272,8 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced, std
                   pool_name));
 }
 
-Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string pool_name, proto::LayoutSelection selection) {
+Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string pool_name,
+                                                                  proto::LayoutSelection selection) {
   Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, std::move(selection));
   if (!absl::IsUnavailable(layout.status())) co_return layout;
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);

@@ -10,8 +10,7 @@
   the end of a move to fewer copies, and the log of a group with one voter.
 - **Failed attempt:** confirming every metadata commit too. It doubled the latency of a Raft commit behind a block write, in
   groups that recover from their peers anyway. The first version also let later changes finish before a waiting one.
-- **Cost:** a second, sequential device write per commit in a pool with one copy. Other pools' writes in the same commit
-  wait for it. No format change.
+- **Cost:** a second, sequential device write per commit in a pool with one copy. No format change.
 - **Left:** with more copies such a disk counts as old, so `server confirm` is untrue for a disk with this damage
   (`KnownIssue.ConfirmationAcceptsADamagedLastCommit`). The reachable servers cannot tell it from a write that the power loss tore,
   for which the command must end the wait. Only the second device write in every pool would tell them apart.

@@ -1,5 +1,6 @@
 #include "store/journal/commit_pipeline.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include "base/test_hooks.h"
@@ -25,6 +26,15 @@ constexpr size_t kExtentsPerClearedLeaf = 3;
 // This long after the last tail, another one confirms the commits, so that later damage is not taken for a torn write.
 constexpr Duration kConfirmationDelay = 250ms;
 constexpr Duration kMaxEmptyCommitDelay = 10ms;
+
+std::optional<GrantId> find_grant_id(const JournalRecord& journal_record) {
+  return std::visit(
+      [](const auto& record) -> std::optional<GrantId> {
+        if constexpr (requires { record.object_id; }) return record.object_id.grant_id;
+        return std::nullopt;
+      },
+      journal_record);
+}
 
 }  // namespace
 
@@ -379,10 +389,11 @@ void CommitPipeline::complete_commit(Commit& commit) {
     empty_commit_time_ = now + std::min(kMaxEmptyCommitDelay, now - commit.start_time);
   }
   for (Change& change : commit.changes) {
+    const std::optional<GrantId> grant_id = find_grant_id(change.record);
     if (failure_.ok()) apply_change(change, number);
     if (!change.completion) continue;
     applied_changes_.push_back(
-        {change.completion->needs_confirmation ? last_tearable_number_ : 0, std::move(change.completion)});
+        {change.completion->needs_confirmation ? last_tearable_number_ : 0, std::move(change.completion), grant_id});
     awaited_number_ = std::max(awaited_number_, applied_changes_.back().commit_number);
     if (applied_changes_.back().commit_number > confirmed_number_) {
       applied_changes_.back().completion->is_awaiting_confirmation = true;
@@ -411,12 +422,24 @@ void CommitPipeline::complete_tail(const CommitLayout& layout) {
 }
 
 void CommitPipeline::finish_confirmed_changes() {
-  for (; !applied_changes_.empty(); applied_changes_.pop_front()) {
-    const auto& [commit_number, completion] = applied_changes_.front();
-    if (failure_.ok() && commit_number > confirmed_number_) return;
-    completion->is_awaiting_confirmation = false;
-    completion->status = failure_;
-    completion->finished.notify_all();
+  const auto is_confirmed = [this](const AppliedChange& change) {
+    return !failure_.ok() || change.commit_number <= confirmed_number_;
+  };
+  if (std::ranges::none_of(applied_changes_, is_confirmed)) return;
+  absl::flat_hash_set<std::optional<GrantId>> waiting_grant_ids;
+  for (size_t count = applied_changes_.size(); count > 0; --count) {
+    AppliedChange change = std::move(applied_changes_.front());
+    applied_changes_.pop_front();
+    const bool is_next = waiting_grant_ids.empty() || (change.grant_id && !waiting_grant_ids.contains(std::nullopt) &&
+                                                       !waiting_grant_ids.contains(change.grant_id));
+    if (is_next && is_confirmed(change)) {
+      change.completion->is_awaiting_confirmation = false;
+      change.completion->status = failure_;
+      change.completion->finished.notify_all();
+    } else {
+      waiting_grant_ids.insert(change.grant_id);
+      applied_changes_.push_back(std::move(change));
+    }
   }
 }
 

@@ -51,6 +51,7 @@ class CommitPipeline {
   struct AppliedChange {
     uint64_t commit_number;  // A later tail must confirm this commit.
     std::shared_ptr<Change::Completion> completion;
+    std::optional<GrantId> grant_id;  // Of the changed object.
   };
 
   const WriteBackCache& get_cache() { return write_back_.get_cache(); }
@@ -108,7 +109,7 @@ class CommitPipeline {
   AbortedVersionFinder find_aborted_version_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
-  std::deque<AppliedChange> applied_changes_;  // They finish in order.
+  std::deque<AppliedChange> applied_changes_;  // They finish in order, unless they are of different grants.
   uint64_t awaited_number_ = 0;                // Their highest commit_number.
   uint64_t last_tearable_number_ = 0;          // The latest completed commit with CommitLayout::needs_confirmation.
   // The latest commits that a started and a completed tail confirm.

@@ -97,16 +97,14 @@ TEST(PoolDeletion, SucceedsIfTheGroupEndsBeforeItsAnswerArrives) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
   cluster.advance_time(20s);
-  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  SimulatedServer* manager = cluster.find_manager(pool_id);
   const SimulatedServer& replica = cluster.get_server(cluster.get_pool_status(pool_id).members(0));
   std::optional<Status> status;
   TaskScope tasks;
   tasks.spawn([&]() -> Task<> { status = co_await cluster.get_admin().delete_pool("db", /*is_forced=*/true); });
   const auto is_released = [&] { return replica.get_instance()->get_ledger().get_grants().empty(); };
   ASSERT_TRUE(cluster.wait_until(is_released, 10s, 0s));
-  for (SimulatedServer* voter : voters) {
-    cluster.get_network().partition({&cluster.get_admin_process()}, {&voter->get_process()});
-  }
+  cluster.get_network().partition({&cluster.get_admin_process()}, {&manager->get_process()});
   ASSERT_TRUE(cluster.wait_until([&] { return status.has_value(); }, 2min, 0s));
   EXPECT_EQ(status, absl::OkStatus());
 }

@@ -164,6 +164,22 @@ TEST_F(StoreCorruptionTest, DamageRightAfterAnAcknowledgmentRollsBackNoOnlyCopyA
   }
 }
 
+TEST_F(StoreCorruptionTest, ConfirmationOfAnOnlyCopyDelaysNoOtherObject) {
+  device.get_options().min_latency = device.get_options().max_latency = 1ms;
+  ASSERT_OK(open());
+  std::vector<uint64_t> finished_indices;
+  for (uint64_t index = 0; index < 3; ++index) {
+    tasks.spawn([&, index]() -> Task<> {
+      BlockWrite block_write = make_write({2 * index, 2 * index + 2}, {1, index + 1});
+      block_write.is_only_copy = index == 0;
+      if (index == 2) block_write.object_id.grant_id = GrantId{to_number(block_write.object_id.grant_id) + 1};
+      if ((co_await store->write_blocks(block_write)).ok()) finished_indices.push_back(index);
+    });
+  }
+  ASSERT_OK(commit({{"key", "value"}}));
+  EXPECT_EQ(finished_indices, (std::vector<uint64_t>{2, 0, 1}));
+}
+
 TEST_F(StoreCorruptionTest, OnlyCopiesUnderLoadNeedNoEmptyCommitAndSurviveDamage) {
   constexpr uint64_t kWriterCount = 6;
   device.get_options().min_latency = device.get_options().max_latency = 1ms;

@@ -105,6 +105,8 @@ TEST(PoolDeletion, SucceedsIfTheGroupEndsBeforeItsAnswerArrives) {
   const auto is_released = [&] { return replica.get_instance()->get_ledger().get_grants().empty(); };
   ASSERT_TRUE(cluster.wait_until(is_released, 10s, 0s));
   cluster.get_network().partition({&cluster.get_admin_process()}, {&manager->get_process()});
+  cluster.advance_time(10s);
+  cluster.get_network().heal_all();
   ASSERT_TRUE(cluster.wait_until([&] { return status.has_value(); }, 2min, 0s));
   EXPECT_EQ(status, absl::OkStatus());
 }

@@ -17,7 +17,8 @@ void Shortfall::add_replicas(const proto::Grant& grant, size_t replica_count) {
 
 void Shortfall::set_rack_shortage(size_t copy_count, size_t rack_count) {
   cause_ = fmt::format(
-      "{0} copies need {0} racks, but only {1} have a reachable server; add servers in another rack or lower --copies",
+      "{0} copies need {0} racks, but only {1} have a reachable server without a drain; add servers in another rack, "
+      "cancel a drain or lower --copies",
       copy_count, rack_count);
 }
 

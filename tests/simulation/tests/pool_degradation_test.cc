@@ -14,6 +14,16 @@ void remove_servers(LoadedCluster& cluster, const std::set<std::string>& names) 
   for (const std::string& name : names) EXPECT_OK(cluster.run_task(cluster.get_admin().remove_server(name)));
 }
 
+TEST(Degradation, RackShortageBesideADrainedRackNamesTheDrain) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_drain("server-3", true)));
+  cluster.advance_time(20s);
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  cluster.advance_time(20s);
+  cluster.get_server("server-2").crash();
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "drain", 1min));
+}
+
 TEST(Degradation, PoolShortOfRacksServesReadsRefusesWritesAndHeals) {
   LoadedCluster cluster({.rack_count = 3});
   const PoolId pool_id = cluster.create_loaded_pool();

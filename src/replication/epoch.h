@@ -44,18 +44,6 @@ constexpr bool are_read_only_epochs_scarce(uint64_t epoch) {
   return is_below_read_only_limit(epoch) && epoch % kEpochsPerLevel >= kEpochsPerLevel / 4;
 }
 
-// A confirmed member that reaches no majority resumes at the start of this range of a generation. A member grants such
-// an epoch to a gateway that relays no resumptions only if it has recorded none of another member.
-constexpr uint64_t get_unrelayed_range_start(uint64_t epoch) {
-  return get_generation_start(epoch) + (kEpochsPerGeneration / 16);
-}
-constexpr uint64_t get_unrelayed_range_end(uint64_t epoch) {
-  return get_generation_start(epoch) + (kEpochsPerGeneration / 8);
-}
-constexpr bool is_in_unrelayed_range(uint64_t epoch) {
-  return get_unrelayed_range_start(epoch) < epoch && epoch < get_unrelayed_range_end(epoch);
-}
-
 // Returns a version that is above those of all lower epochs and below those of `epoch`.
 constexpr Version get_epoch_start(uint64_t epoch) { return {epoch, 0}; }
 constexpr Version get_epoch_end(uint64_t epoch) { return {epoch, kMaxSequence}; }

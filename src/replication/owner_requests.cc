@@ -34,18 +34,6 @@ ReplyStatus check_epoch(Member& member, const RequestHeader& header) {
   return check_epoch(member, header.volume_id, header.version.epoch);
 }
 
-// Whether the member may serve `epoch` before it has heard from a majority. The others that have granted it know of no
-// copy of its disk. With three or more copies, a write also needs a standby that has heard, or a majority without the
-// resumed member.
-bool may_serve_unchecked(const Member& member, uint64_t epoch) {
-  const proto::ShardConfig& config = member.get_config();
-  return is_in_unrelayed_range(epoch) && !member.is_standby() && config.copies() >= 3 && config.next_replicas().empty();
-}
-
-bool has_record_of_other_member(const Member& member) {
-  return select_resumed_members(member.get_resumptions(), *member.get_quorum()).reset(member.get_index()).any();
-}
-
 // The member follows an epoch only if it has heard what the owner, or else a majority, knows of resumptions.
 ReplyStatus check_resumptions(Member& member, const RequestHeader& header) {
   const uint64_t epoch = header.version.epoch;
@@ -56,8 +44,7 @@ ReplyStatus check_resumptions(Member& member, const RequestHeader& header) {
   if (fence == state.requested_fence) state.followed_fence = fence;
   if (fence == state.followed_fence) return ReplyStatus::kOk;
   if (needs_fence) return ReplyStatus::kSuperseded;
-  return member.check_generation(epoch) || may_serve_unchecked(member, epoch) ? ReplyStatus::kOk
-                                                                              : ReplyStatus::kUnavailable;
+  return member.check_generation(epoch) ? ReplyStatus::kOk : ReplyStatus::kUnavailable;
 }
 
 void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
@@ -306,19 +293,14 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   VolumeState& state = member.get_volume_state(volume_id);
   member.merge_resumptions(request.resumptions());
-  proto::FenceRequest::Response response;
   if (!request.has_resumptions()) {
-    const bool has_config = member.has_config(get_config_number(request.epoch()));
-    if (has_config && is_in_unrelayed_range(request.epoch()) && has_record_of_other_member(member)) {
-      response.set_epoch(get_unrelayed_range_end(request.epoch()));
-      co_return response;
-    }
-    if (has_config && !member.check_generation(request.epoch()) && !may_serve_unchecked(member, request.epoch())) {
+    if (member.has_config(get_config_number(request.epoch())) && !member.check_generation(request.epoch())) {
       co_return make_inactive_error(member.get_grant_id());
     }
   } else if (member.get_config_number() == request.config().number()) {
     state.requested_fence = {request.epoch(), request.owner_id()};
   }
+  proto::FenceRequest::Response response;
   if (is_read_only_epoch(request.epoch()) && request.read_only_members() == 0) {
     if (attach_newer_config(member, request.config(), response)) co_return response;
     const bool may_skip = member.is_active() && may_advise_next_generation(member, state, request.epoch());

@@ -40,10 +40,7 @@ class Resumption {
     if (!is_read_only) {
       member_.get_resumption_record().add_own_entry(*min_epoch);
       co_await member_.get_resumption_record().save_record();
-      if (!co_await exchange_resumptions(*min_epoch)) {
-        if (!is_confirmed()) co_return;
-        min_epoch = get_unrelayed_range_start(*min_epoch);
-      }
+      if (!co_await exchange_resumptions(*min_epoch) && !is_confirmed()) co_return;
     }
     co_await locate_silent_peers();
     if (member_.get_quorum() != quorum_) co_return;

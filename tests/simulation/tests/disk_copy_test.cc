@@ -377,6 +377,13 @@ TEST_F(ThreeCopies, CloneWaitsWhileItsOriginalMayBeInAMajority) {
   EXPECT_OK(write_value(3));
 }
 
+TEST_F(ThreeCopies, CloneWithTheStorageIdentityOfItsOriginalWaitsAtANewAddress) {
+  restart_on_storage(*replicas_[0], 1);
+  start_clone_behind_partition();
+  EXPECT_FALSE(write_value(2).ok());
+  EXPECT_EQ(read_value(1), 1);
+}
+
 TEST_F(ThreeCopies, NamesakeOfAnAbsentReplicaAdmitsNoClone) {
   start_clone_behind_partition();
   start_namesake(*replicas_[1], *replicas_[2]);

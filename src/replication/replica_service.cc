@@ -95,7 +95,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     entry.member = std::make_shared<Member>(context_, pool_id, grant_id);
     members_by_grant_[grant_id] = entry.member;
     entry.tasks.spawn(run_resumption(*entry.member));
-    entry.tasks.spawn(run_replica_sync(*entry.member));
+    entry.tasks.spawn(run_replica_sync(*entry.member, backfill_mutex_));
     entry.tasks.spawn(run_space_reclaim(*entry.member));
     entry.tasks.spawn(run_corruption_repair(*entry.member));
     PoolEntry& pool = pools_[pool_id];
@@ -232,6 +232,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   }
 
   MemberContext context_;
+  Mutex backfill_mutex_{context_.runtime};
   uint64_t standby_capacity_bytes_ = UINT64_MAX;
   std::map<GrantId, Entry> entries_;
   std::map<PoolId, PoolEntry> pools_;

@@ -43,6 +43,10 @@ bool StandbySpace::blocks_granted_writes() const {
              (1 - market::kCapacityReserve) * static_cast<double>(store_capacity_bytes);
 }
 
+bool StandbySpace::needs_serial_backfills() const {
+  return standby_bytes > ungranted_bytes && store_used_bytes + 2 * standby_bytes > store_capacity_bytes;
+}
+
 // Voters cannot free their hedges once a replica has failed, so these must fit the capacity that a repair leaves.
 bool StandbySpace::needs_hand_off(bool is_voter) const {
   const double min_limit_bytes = market::kStandbyReserve * static_cast<double>(store_capacity_bytes);

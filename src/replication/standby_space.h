@@ -22,6 +22,8 @@ struct StandbySpace {
   [[nodiscard]] bool is_nearly_full() const;
   // Whether the store is about to refuse the writes of replicas, because the standbys use capacity that is granted.
   [[nodiscard]] bool blocks_granted_writes() const;
+  // Whether concurrent backfills could fill the store before any of them ends and lets a standby free its data.
+  [[nodiscard]] bool needs_serial_backfills() const;
   // Whether a standby should free its data now, even if that takes a new config.
   [[nodiscard]] bool needs_hand_off(bool is_voter) const;
 };

@@ -258,6 +258,53 @@ TEST(KnownIssue, FullStandbysBlockWrites) {
   EXPECT_OK(cluster.read_block(pool_id, 0));
 }
 
+// Each rack has two servers, so the one that takes a failed server's replicas also has its standbys.
+class RepairBesideStandbyData {
+ public:
+  RepairBesideStandbyData(uint32_t copy_count, uint64_t capacity_mib, uint64_t bandwidth_mib)
+      : cluster_({.rack_count = copy_count,
+                  .servers_per_rack = 2,
+                  .configure_server =
+                      [=](size_t, server::ServerOptions&, ServerHardware& hardware) {
+                        hardware.device_bytes = 64 * kMiB;
+                        hardware.emulates_device = true;
+                        hardware.profile.bandwidth_bytes_per_second = static_cast<double>(bandwidth_mib * kMiB);
+                      }}),
+        pool_id_(cluster_.create_pool(
+            {.capacity_bytes = capacity_mib * kMiB, .iops = 500, .p99 = 500ms, .copy_count = copy_count})) {
+    EXPECT_OK(write_volume());
+    cluster_.advance_time(10s);
+    cluster_.get_plain_member(pool_id_).crash();
+  }
+
+  Status write_volume() { return fill_volume(cluster_, "db"); }
+  bool wait_for_repair() {
+    return cluster_.wait_until([&] { return cluster_.is_pool_converged(pool_id_); }, 1min, 1s);
+  }
+
+ private:
+  LoadedCluster cluster_;
+  PoolId pool_id_;
+};
+
+TEST(ConcurrentBackfills, EndAlthoughStandbysUseTheirSpace) {
+  for (const uint64_t capacity_mib : {44, 50, 54}) {
+    RepairBesideStandbyData repair(/*copy_count=*/3, capacity_mib, /*bandwidth_mib=*/20);
+    EXPECT_OK(repair.write_volume()) << "capacity_mib=" << capacity_mib;
+    EXPECT_TRUE(repair.wait_for_repair()) << "capacity_mib=" << capacity_mib;
+  }
+}
+
+// See journal/bug-standby-data-deadlocks-repair.md.
+TEST(KnownIssue, WritesThatOutrunTheBackfillsStallARepair) {
+  const bool do_repairs_end = std::ranges::all_of(std::array{50, 100, 200, 400}, [](uint64_t bandwidth_mib) {
+    RepairBesideStandbyData repair(/*copy_count=*/2, /*capacity_mib=*/57, bandwidth_mib);
+    const Status status = repair.write_volume();
+    return repair.wait_for_repair() && status.ok();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(do_repairs_end), "do_repairs_end");
+}
+
 TEST(RaisedIops, OfAFullShardAreReportedToNeedFasterServers) {
   LoadedCluster cluster({.rack_count = 3,
                          .servers_per_rack = 3,

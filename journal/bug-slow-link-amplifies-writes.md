@@ -22,6 +22,13 @@
 - **Bugs of the fix,** found by an independent tester and corrected: late pings hid a stalled disk
   (`stalled_disk_hangs_writes_past_timeout`), hedges stayed off after a congestion (`past_congestion_delays_failover`), and two
   long pauses passed for an overload (`two_server_pauses_delay_takeover`).
+- **Leads from a later reading:**
+  - *A cancelled write sends no `kQuorumMissed`.* [Confirmed and fixed](bug-cancelled-write-requests-no-sync.md).
+  - *The timeout of a fence has no bound.* True, although requests still failed after their 10 minutes. It is now at most 2 minutes; no test shows that.
+  - *A pause of the throttle outlasts the 10 s after `NBD_CMD_DISC`, so a write lands late.* No: `write_blocks()` checks the connection after
+    the pause and the fence. The write is cancelled without an acknowledgment, like any other that takes so long.
+  - *`ENOSPC` can take 10 minutes.* By the code, only while a member is overloaded and the full one keeps completing other writes. Not changed:
+    an overload also delays the reclamation for which the write waits, so an earlier error could be wrong.
 - **Cost:** a request can take 10 minutes to fail, and a takeover 15 s longer, while members are overloaded. If a gateway dies
   with a write on only a majority, its last copy may wait for the next owner.
 - **Left open:** requests still failed in simulation in two cases. One is a queue of a minute or more together with a restart or a

@@ -5,7 +5,7 @@ namespace {
 
 using replication::ReplyStatus;
 
-static_assert(replication::kMaxMembers <= ReplyReceiver::kPromptFlag);
+static_assert(replication::kMaxMembers <= ReplyReceiver::kWriteFlag);
 constexpr Duration kMaxTimedSendDelay = 100us;
 
 }  // namespace
@@ -62,8 +62,10 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
   const Duration send_delay = ownership_.get_state().gateway.router.get_receiver_age(first_request_id_);
   if (is_timed_ && send_delay < kMaxTimedSendDelay) header_.request_id |= kTimedFlag;
   if (send_delay < kStallTime) header_.request_id |= kPromptFlag;
-  if (header_.type == replication::FrameType::kWrite)
+  if (header_.type == replication::FrameType::kWrite) {
+    header_.request_id |= kWriteFlag;
     ownership_.get_route().get_channel(member_index).record_sent_write();
+  }
   header_.grant_id = ownership_.get_route().get_grant_id(member_index);
   header_.flags &= ~(replication::RequestHeader::kNoCopy | replication::RequestHeader::kNeedsFence);
   if (ownership_.get_resumed_members()[member_index]) header_.flags |= replication::RequestHeader::kNeedsFence;
@@ -89,9 +91,6 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;
   finish_request(member_index, status == ReplyStatus::kOk);
   if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
-  if (header_.type == replication::FrameType::kWrite && status == ReplyStatus::kOk) {
-    ownership_.get_route().get_channel(member_index).record_finished_write();
-  }
   refusing_[member_index] = status != ReplyStatus::kOk;
   without_space_[member_index] = status == ReplyStatus::kNoSpace;
   full_members_[member_index] =

@@ -27,7 +27,10 @@ QuorumWrite::QuorumWrite(OwnershipPtr ownership, BlockRange blocks, Buffer data,
 }
 
 QuorumWrite::~QuorumWrite() {
-  if (uncommitted_.is_linked()) ownership_->end_epoch();
+  if (!uncommitted_.is_linked()) return;
+  // Members that have granted a later epoch ignore the report. That epoch settles the write.
+  if (uncommitted_.is_readable) report_missed_quorum();
+  ownership_->end_epoch();
 }
 
 Task<Status> QuorumWrite::replicate(Goal goal) {
@@ -49,7 +52,6 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     send_requests(timer, timer.get_late_members() | ownership_->get_stalled_members());
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (route_.has_timed_out(options_.deadline, goal == Goal::kWriteQuorum)) {
-      if (uncommitted_.is_readable) report_missed_quorum();
       co_return make_timeout_error();
     }
     timer.advance(requests_.get_pending());

@@ -62,6 +62,9 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     if ((request_id & ReplyReceiver::kPromptFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->record_request_latency(get_receiver_age(request_id));
     }
+    if ((request_id & ReplyReceiver::kWriteFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
+      channel->second->record_finished_write();
+    }
     if (request_id != 0) channel->second->record_queue_progress();
     if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->get_latencies().add_sample(get_receiver_age(request_id), scheduler_.get_time());
@@ -69,7 +72,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
   }
   const auto receiver = receivers_by_number_.find(request_id >> ReplyReceiver::kTagBits);
   if (receiver == receivers_by_number_.end()) return;
-  receiver->second->handle_reply(request_id % ReplyReceiver::kPromptFlag, *std::move(reply));
+  receiver->second->handle_reply(request_id % ReplyReceiver::kWriteFlag, *std::move(reply));
 }
 
 void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {

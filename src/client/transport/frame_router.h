@@ -23,6 +23,8 @@ class ReplyReceiver : public ListHook {
   static constexpr uint64_t kTimedFlag = 1 << (kTagBits - 1);
   // Set in the identifier of a request that is sent so soon that the receiver's age shows whether the reply is late.
   static constexpr uint64_t kPromptFlag = kTimedFlag / 2;
+  // Set in the identifier of a write. Its channel records its completion, even if the receiver no longer exists.
+  static constexpr uint64_t kWriteFlag = kPromptFlag / 2;
 
   virtual ~ReplyReceiver() = default;
 

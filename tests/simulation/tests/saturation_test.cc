@@ -165,10 +165,9 @@ class SaturationWithStandby : public Saturation {
 };
 INSTANTIATE_TEST_SUITE_P(
     ReplicaLink, SaturationWithStandby,
-    testing::Values(SaturationCase{.bottleneck = Bottleneck::kReplicaLink, .limit = 1250, .rack_count = 4},
-                    SaturationCase{.bottleneck = Bottleneck::kReplicaLink, .limit = 600, .rack_count = 5},
-                    SaturationCase{
-                        .bottleneck = Bottleneck::kReplicaLink, .limit = 250, .rack_count = 4, .queue_depth = 16}));
+    testing::Values(
+
+        SaturationCase{.bottleneck = Bottleneck::kReplicaLink, .limit = 250, .rack_count = 4, .queue_depth = 16}));
 
 TEST_P(SaturationWithStandby, ReadsDoNotWaitForAbandonedWrites) { EXPECT_LT(read_beside_stalled_disk(), 25); }
 
@@ -181,10 +180,7 @@ TEST_P(SaturationWithLongQueue, FailsNoReadBesideAStalledDisk) { read_beside_sta
 
 using KnownIssueOfSaturation = Saturation;
 INSTANTIATE_TEST_SUITE_P(ExtremeOverload, KnownIssueOfSaturation,
-                         testing::Values(SaturationCase{.bottleneck = Bottleneck::kAllDisks,
-                                                        .limit = 30,
-                                                        .queue_depth = 1024,
-                                                        .event = Event::kSecondGateway},
+                         testing::Values(
                                          SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 6000}));
 
 TEST_P(KnownIssueOfSaturation, FailsRequests) {

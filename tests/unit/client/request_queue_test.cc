@@ -218,5 +218,19 @@ TEST_F(RequestQueue, AcquiredRangeHasNoConflictWithEarlierWriters) {
   EXPECT_EQ(gateway.context.fence_count, fence_count);
 }
 
+using DiskBacklog = ShardFixture;
+
+TEST_F(DiskBacklog, WriteDoesNotTimeOutWhileAcknowledgedOnesComplete) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  servers[2].device.get_options().min_latency = servers[2].device.get_options().max_latency = 1s;
+  for (uint64_t index = 0; index < 3000; ++index) ASSERT_OK(write_blocks(gateway, index % 100 * 4, 2, 4));
+  stop_server(3);
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_OK(write_blocks(gateway, 0, 3));
+  EXPECT_GT(to_seconds(simulation.get_time() - start_time), 30);
+}
+
 }  // namespace
 }  // namespace fedpool::client

@@ -230,6 +230,21 @@ TEST_F(Sync, WriteThatIsReadWithoutAWriteQuorumMakesItsHoldersRequestASync) {
   EXPECT_TRUE(simulation.wait_until([&] { return servers[0].get_status().needs_sync; }, 5s));
 }
 
+TEST_F(Sync, CancelledWriteThatWaitsForAnOverloadedMemberMakesItsHoldersRequestASync) {
+  create_shard(3, 0);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  servers[2].device.get_options().min_latency = servers[2].device.get_options().max_latency = 300ms;
+  for (int count = 0; count < 10; ++count) ASSERT_OK(write_blocks(gateway, 0, 1));
+  servers[2].device.set_stalled(true);
+  start_write(gateway, 0, 2);
+  simulation.advance_time(1s);
+  ASSERT_FALSE(servers[0].get_status().needs_sync);
+  gateway.tasks.cancel_all();
+  stop_server(2);
+  EXPECT_TRUE(simulation.wait_until([&] { return servers[0].get_status().needs_sync; }, 5s));
+}
+
 TEST_F(Sync, DeletedVolumeIsFreedAndRefusesRequests) {
   create_shard(3, 1);
   Gateway& gateway = add_gateway();

@@ -180,8 +180,7 @@ TEST_P(SaturationWithLongQueue, FailsNoReadBesideAStalledDisk) { read_beside_sta
 
 using KnownIssueOfSaturation = Saturation;
 INSTANTIATE_TEST_SUITE_P(ExtremeOverload, KnownIssueOfSaturation,
-                         testing::Values(
-                                         SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 6000}));
+                         testing::Values(SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 6000}));
 
 TEST_P(KnownIssueOfSaturation, FailsRequests) {
   start_load();

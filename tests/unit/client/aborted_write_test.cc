@@ -403,6 +403,26 @@ TEST_F(AbortedWrite, KnownIssuePendingWriteIsReadAfterAConfigChange) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(writer, kBlock), 1), "Which is: 2");
 }
 
+TEST_F(AbortedWrite, PendingWriteStaysVisibleOnceAnotherGatewayHasReadIt) {
+  create_shard(3, 0);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  // Every replica stores the write, but one reply is lost.
+  simulation.get_network().partition({&servers[0].process}, {&writer.process}, simulation::Direction::kOutgoing);
+  start_write(writer, kBlock, 2);
+  simulation.advance_time(10ms);
+  writer.process.pause();
+  Gateway& reader = add_gateway();
+  ASSERT_EQ(read_block(reader, kBlock), 2);
+  reader.process.pause();
+  servers[0].process.pause();
+  // The others forget the reader's watermark.
+  for (const size_t index : {1, 2}) restart_process(index, servers[index].device.get_image());
+  commit_config(replication::renew_config(config));
+  writer.process.resume();
+  EXPECT_EQ(read_block(writer, kBlock), 2);
+}
+
 TEST_F(AbortedWrite, PendingWriteStaysVisibleOnceItWasRead) {
   create_shard(4, 0);
   Gateway& writer = add_gateway();

@@ -125,16 +125,7 @@ UnsettledRanges list_unsettled_ranges(const Ownership& ownership, const FenceRes
 
 }  // namespace
 
-Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult& reported) {
-  // Without a write quorum, the seal aborts this gateway's pending writes, which it then sends again.
-  FenceResult fence = reported;
-  if (fence.granted != ownership->get_route().get_all() && !ownership->get_route().is_write_quorum(fence.granted)) {
-    for (const SentWrite& write : sent_writes_) {
-      if (!write.may_abort()) continue;
-      for (ExtentList& tail : fence.tails)
-        tail.erase(std::ranges::remove(tail, write.version, &Extent::version).begin(), tail.end());
-    }
-  }
+Task<Status> Settlement::settle_epochs(OwnershipPtr ownership, const FenceResult& fence) {
   const Runtime& runtime = ownership->get_runtime();
   if (sent_writes_.empty()) own_epochs_.clear();
   own_epochs_.insert(ownership->get_epoch());

@@ -15,8 +15,6 @@ struct SentWrite : ListHook {
   // Another owner has stored different contents above `version`. That owner may have returned this write from a read
   // before, so sending it again under a new version could make it take effect twice.
   bool has_conflict = false;
-  // Whether no read of this gateway has returned the write, and its client is connected.
-  std::function<bool()> may_abort;
 };
 
 // Resolves the writes of earlier epochs, this gateway's and others', before a new epoch serves requests.

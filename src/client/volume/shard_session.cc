@@ -122,7 +122,6 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
   PendingWrite pending{.origin = origin, .version = sent.version};
-  sent.may_abort = [&] { return !pending.may_be_read && !origin.is_disconnected(); };
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
   bool was_proof_late = false;

@@ -43,3 +43,15 @@ A second review accepted the [proof](../docs/internals/failed-writes.md#the-surv
 - **Cost:** a second round trip for such a read, and one header bit, which older servers ignore.
 - **Tests:** `AbortedWrite.PendingWrite*`, `read_value_disappears_after_removal.py`, and the expected failure
   `read_value_of_crashed_gateway_disappears.py`.
+
+## A failed attempt for later epochs
+
+Commit 332196b4 let a settlement without a write quorum abort the gateway's own unread pending writes, which it then sent again. A read
+after a config change returned `v1`, and 1,200 seeds passed. It assumed that any other reader has stored the block again.
+
+But an owner that fences every member, and finds `v2` on a write quorum, returns it without a write. Its only trace is a watermark
+in memory. After a restart of B and C, the first gateway aborted that value, and its read failed with a majority reachable
+(`AbortedWrite.PendingWriteStaysVisibleOnceAnotherGatewayHasReadIt`). The commit is reverted. A fix needs a durable record of each such
+takeover, which gateways of 0.3.0 and 0.4.0 do not write.
+
+`AbortedWrite.KnownIssuePendingWriteIsReadAfterAConfigChange` shows the bug.

@@ -26,6 +26,9 @@ class TwoHostFleet(RelocatingFleet):
     def get_process_options(self, name):
         return {"preexec_fn": mount_private_shared_memory} if name in self.data_directories else {}
 
+    def restore_original(self, name):
+        del self.data_directories[name]
+
 
 class IdenticalStorageFleet(TwoHostFleet):
     """Both hosts report the same storage identity, because each runs its data file in the same directory."""

@@ -15,9 +15,9 @@ from loopback_fleet import MIB, connect_volume, log_message, send_requests
 from replication_support import IS_CONTROL, classify_blocks, require_condition, run_main
 
 
-def main():
+def main(fleet_class=TwoHostFleet):
     os.environ.setdefault("DISK_ROOT", "/var/tmp")
-    fleet = TwoHostFleet(rack_count=8, servers_per_rack=1, capacity="8GiB")
+    fleet = fleet_class(rack_count=8, servers_per_rack=1, capacity="8GiB")
     fleet.create_pool("p", 32, iops=100)
     idle_handle = connect_volume(fleet.start_gateway("g0"), "p")
     offsets = range(0, 32 * MIB, MIB)
@@ -41,7 +41,7 @@ def main():
         require_condition("may be a clone" in reasons, f"the second writes failed with {reasons=}")
 
     fleet.stop_processes(["g1", *(name for name in fleet.servers if name != replica_c)])
-    del fleet.data_directories[replica_a]
+    fleet.restore_original(replica_a)
     if IS_CONTROL:
         fleet.erase_host_memory([replica_a])
     fleet.start_servers([replica_a, replica_c])
@@ -52,7 +52,12 @@ def main():
         return False
     fleet.start_servers([name for name in fleet.servers if name not in (replica_a, replica_c)])
     fleet.wait_until_healthy(["p"], 60)
+    results = classify_blocks(idle_handle, offsets)
+    log_message("expected: one of the two values in each block; got:", results)
+    if set(results) - {"ok", "previous_value"} or set(classify_blocks(idle_handle, acknowledged_offsets)) - {"ok"}:
+        return False
     return all(set(send_requests(idle_handle, kind, 3, offsets).values()) == {"ok"} for kind in ("write", "read"))
 
 
-run_main(main)
+if __name__ == "__main__":
+    run_main(main)

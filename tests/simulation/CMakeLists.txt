@@ -60,6 +60,10 @@ else()
                 late_volumes declarations)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
+  # See journal/bug-rebooted-replicas-wait-in-move.md.
+  add_test(NAME regression_seed_410000159 COMMAND fedpool_simulate --first-seed 410000159 --seed-count 1)
+  add_test(NAME regression_seed_420000329 COMMAND fedpool_simulate --first-seed 420000329 --seed-count 1
+                                                  --focus two_copies)
   add_planted_bug_test(
     none ""
     acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery

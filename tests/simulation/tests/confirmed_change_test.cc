@@ -50,6 +50,18 @@ TEST_F(ShardMajority, BlocksDeletionsWhileItServesBehindAPartition) {
               testing::Contains("the pool is being deleted"));
 }
 
+TEST_F(ShardMajority, BlocksTheDeletionOfAVolumeWhoseAttachmentIsNotYetReported) {
+  SimulatedGateway& gateway = cluster_.get_gateways().front();
+  cluster_.run_task(gateway.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+  cluster_.get_network().isolate({&gateway.get_process(), &replicas_[0]->get_process(), &replicas_[1]->get_process()});
+  cluster_.get_network().reset_connections(gateway.get_process());
+  cluster_.advance_time(2min);
+  ASSERT_OK(cluster_.read_block(pool_id_, 0));
+  const auto is_refused = has_error(StatusCode::kFailedPrecondition, replicas_[0]->get_name());
+  EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName)), is_refused);
+  EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db")), is_refused);
+}
+
 class UnconfirmedPoolDeletion : public ShardMajority {
  protected:
   UnconfirmedPoolDeletion() {

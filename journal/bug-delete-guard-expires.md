@@ -13,3 +13,5 @@ that never expires avoids the loss, and every deletion after the loss of a gatew
 between the expiry and the deletion: a gateway that reaches any member stays guarded.
 
 - **Test:** `DeleteGuard.KnownIssueExpiresWhileTheGatewayIsCutOff`.
+
+An independent review accepted the two histories. They rest on the documented expiry, and on no guarantee.

@@ -10,3 +10,6 @@
 - **What remains:** `pool delete` misses a client that attaches only behind the partition. The manager has the same state if
   those servers are down, and [must then delete the pool](bug-stale-layout-without-manager.md).
 - **Test:** `ShardMajority.BlocksDeletionsWhileItServesBehindAPartition`.
+
+An independent review found that a later wait of 1 s lets that test's gateway report its attachment before the cut.
+`ShardMajority.BlocksTheDeletionOfAVolumeWhoseAttachmentIsNotYetReported` restores the first timing, and passes.

@@ -36,3 +36,7 @@ The same holds for a voter, or a server without `/dev/shm`, with a `server confi
 in 1.
 
 The proof does not cover hosts whose storage differs, which are [told apart](bug-disk-copy-behind-partition.md).
+
+An independent review accepted the proof, given that history 1 must acknowledge the write, which guarantee 4 alone does not require.
+`identical_disk_copy_behind_partition.py` is history 3, and is expected to fail. The proof does not excuse
+[a copy of which the running members hear nothing](bug-old-gateway-writes-to-unannounced-copy.md).

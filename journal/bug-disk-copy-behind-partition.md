@@ -20,3 +20,7 @@
   `tests/reproductions/disk_copy_behind_partition.py`. Hardware identifiers were tested only with a mock of sysfs.
 - **Changed tests:** that script required the copy's writes to succeed, which is the bug. It now checks each acknowledged write, the reason
   of a refusal, and the recovery. The scripts that need a copy to resume now run it in the original's directory.
+
+An independent review accepted the changed scripts. The former script now stops at the refused writes, and still reads old data with an
+identical storage identity, which is the proven case. The new one fails without the fix, and now also reads every block after the recovery.
+Storage that differs but reports no identity is outside the proof only if something else tells the hosts apart.

@@ -13,3 +13,5 @@
 - **Cost:** one epoch per such read.
 - **Tests:** `SettlementTest.DeferredOverwriteIsReadableFromAFullMajority`, `DeferredWrite.IsReadableWithoutTheAbsentHolderOnceItFits`,
   `tests/reproductions/full_replicas_hide_deferred_block.py`.
+
+An independent review found that the argument holds only once the member is full. Never lending granted space avoids that, so it is no limit.

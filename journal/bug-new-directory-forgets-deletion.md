@@ -10,3 +10,6 @@
 - **Open:** over 512 further missed deletions still displace it. No disk then differs from a history in which the pool lost its
   voters and must be restored. Only unbounded space would avoid that.
 - **Tests:** `GroupHostTest.RecordedDestructionOutlastsOrdinaryTombstones`, `KnownIssue.NewDirectoryRevivesAPoolWhoseTombstonesAreDisplaced`.
+
+An independent review did not accept that as a proof. A tombstone could be kept until each member has seen it or is removed, and the
+grants of the absent servers would bound their number.

@@ -9,3 +9,6 @@
   The reachable servers receive the same packets in both. Without that script's requirement, the fix is to delete
   `are_all_replicas_stopped`. The warning now says only that the replicas refuse connections.
 - **Test:** `tests/reproductions/pool_delete_takes_rejecting_firewall_for_stop.py`, expected to fail.
+
+An independent review accepted this, with the gateway killed too in the first history. It rests on that script's requirement, and on no
+guarantee, so the case stays a known issue.

@@ -4,7 +4,7 @@
 - **How it showed:** A is cut off. An unacknowledged write of `v2` reaches B and C, and a read returns it. B and C are
   destroyed and removed, and a read returns `v1`.
 - **Cause:** reads need only a majority, and a pool survives the loss of all but one copy.
-- **Outcome:** fixed for a read in the epoch of the pending write, and impossible after a crash of its gateway. No acknowledged write is affected.
+- **Outcome:** fixed for a read in the epoch of the pending write, and open after a crash of its gateway. No acknowledged write is affected.
 
 ## An argument that is no proof
 
@@ -32,6 +32,10 @@ does not require the read in history 3, but the fault model of 0.4.0 does: it to
 
 A second review accepted the [proof](../docs/internals/failed-writes.md#the-survivor-of-a-removed-majority) for a gateway that has crashed.
 
+An independent review then refuted it for this bug: it shows only that either a read value disappears or a failed write takes effect late.
+With a second round that marks each write as committed, only values on a write quorum are read. That was not built. It also refutes the
+proof for a holder that reboots with an old disk, which is now a known issue (`read_value_disappears_with_old_disk.py`).
+
 ## The live gateway
 
 - **Fix:** a read that meets a pending write without a write quorum asks the members for what it has replaced. If they cannot
@@ -43,3 +47,5 @@ A second review accepted the [proof](../docs/internals/failed-writes.md#the-surv
 - **Cost:** a second round trip for such a read, and one header bit, which older servers ignore.
 - **Tests:** `AbortedWrite.PendingWrite*`, `read_value_disappears_after_removal.py`, and the expected failure
   `read_value_of_crashed_gateway_disappears.py`.
+- **Changed tests:** an independent review accepted them. The script, `DataPath.WriteWithoutWriteQuorum*`, `Sync.WriteThatIsReadWithout*` and
+  `DeferredWrite` required a pending write to be read, which nothing promises. Each former check remains, that of the script in the expected failure.

@@ -11,3 +11,5 @@
   the same state without it, and must then let the revocation of a connected gateway succeed, as 0.4.0 does.
 - **Tests:** `UnnamedGateway.FailsTheRevocationOfANamedOneOnItsHostAfterARestartUnlessItHadStopped`,
   `tests/reproductions/revoke_misses_idle_old_gateway_beside_new_one.py`, and the expected failure `UnnamedGateway.KnownIssue*`.
+
+An independent review accepted the argument for the open case, given that this revocation must succeed without a rotation of the secret.

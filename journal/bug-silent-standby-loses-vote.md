@@ -10,3 +10,6 @@
   survivor cannot tell whether those two have acknowledged a write. With three servers, a finished drain leaves none for a standby.
 - **Cost:** a drain of that standby waits for its return or removal.
 - **Test:** `LostStandby.KeepsItsVoteDuringAMoveWithoutASuccessor`.
+
+An independent review accepted the proof of KC9, given that one silent server blocks no write: the other replica and the standby are then a
+write quorum. One of two copies is also no majority, so guarantee 4 does not require that read.

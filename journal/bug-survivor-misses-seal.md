@@ -15,3 +15,5 @@
 | B and C wait until the seal is in three racks | Fails reads with a majority. |
 
 - **Test:** `tests/reproductions/survivor_misses_seal.py`, expected to fail.
+
+An independent review accepted the proof for this bug: the only other choice lets a value that was read disappear.

@@ -33,7 +33,7 @@ def main(informs_peers=True):
     fleet.binary = binary
     client = NbdClient(get_socket_path("g0"), "p/v")
     write_blocks(client, 1, range(BLOCK_COUNT + 2))
-    fleet.stop_processes([name for name in fleet.servers if name not in (replica_b, replica_c)])
+    fleet.stop_processes([name for name in fleet.servers if name != replica_c])
 
     disk_path = fleet.get_data_file(replica_a)
     original_paths = [disk_path, *fleet.memory_files.pop(replica_a)]
@@ -42,18 +42,23 @@ def main(informs_peers=True):
     run_shell(f"cp -a --sparse=always {disk_path}.original {disk_path}")
     if not IS_CONTROL:
         fleet.set_cut("peers", [replica_a], [replica_b, replica_c, standby])
-    fleet.set_cut("gateway", ["g0"], [replica_b])  # The gateway needs the copy for a majority.
+    if not informs_peers:
+        # C asks B for its records, and the gateway needs the copy for a majority.
+        fleet.set_cut("gateway", ["g0"], [replica_b])
+        fleet.start_servers([replica_b])
     fleet.start_servers([replica_a])
     assert wait_until(lambda: fleet.run_command(f"server confirm {replica_a}").returncode == 0, 30), "confirm failed"
-    assert wait_until(lambda: set(count_write_ids(client)) == {1}, 40), "the shard serves no reads"
+    log_message("reads while the copy resumes:", dict(count_write_ids(client)))
     if informs_peers:
         fleet.set_cut("peers")
         assert wait_until(lambda: is_connected(fleet, replica_c, replica_a), 30), "C does not reach the copy"
         time.sleep(5)  # No output shows that C has recorded the resumption.
+    assert wait_until(lambda: set(count_write_ids(client)) == {1}, 40), "the shard serves no reads"
 
-    fleet.set_cut("gateway")
     # At most three voters reach each other, so that no manager is elected.
     if informs_peers:
+        fleet.start_servers([replica_b])
+        assert wait_until(lambda: count_write_ids(client) and is_connected(fleet, "g0", replica_b), 30), "B is absent"
         fleet.stop_processes([replica_c])
         fleet.start_servers([standby])
     else:

@@ -28,10 +28,6 @@ bool has_writes_of(const MemberView& view, const proto::ShardMember& member) {
 
 // Whether the process of `view` may run on a copy of the disk, while the original runs at the address of `member`.
 bool may_be_clone(const MemberView& view, const proto::ShardMember& member) {
-  if (member.server().disk_copy_id() != 0 && member.server().disk_copy_id() == view.peer.server.disk_copy_id() &&
-      member.server().host_id() == view.peer.server.host_id()) {
-    return false;
-  }
   // A confirmation asserts that the disk is no copy, although its storage reports another identity.
   const bool is_same_copy = has_same_disk_copy(view.peer.server, member.server()) ||
                             (view.disk_evidence && view.disk_evidence->is_confirmed());

@@ -259,10 +259,6 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
     return absl::ResourceExhaustedError(
         fmt::format("pool {} has the maximum of {} volumes", header.name(), kMaxVolumeCount));
   }
-  if (state.get_snapshot().volumes_size() * (64 * kKiB) >= header.target().capacity_bytes()) {
-    return absl::ResourceExhaustedError(
-        fmt::format("pool {} has one volume per 64 KiB of its capacity", header.name()));
-  }
   proto::VolumeLayout volume;
   volume.set_volume_id(header.next_volume_id());
   volume.set_name(request.name());

@@ -294,7 +294,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   add_event(command, "volume_resized",
             fmt::format("resized volume {} to {}", request.name(), format_size(*size_bytes)));
   FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, *volume, *size_bytes, command));
-  if (can_raise_grants || std::ssize(compute_excess_bytes(state, command)) < state.get_shards().size()) return command;
+  if (can_raise_grants || compute_excess_bytes(state, command).empty()) return command;
   return absl::ResourceExhaustedError(
       fmt::format("the volume's stripes of {} do not fit the free fragments of pool {}, whose servers are sold out; "
                   "raise the pool's --capacity, or choose a smaller --size",

@@ -245,7 +245,7 @@ proto::Bid Ledger::get_bid() const {
   bid.set_is_closed(is_draining_ || health.is_stalled);
   bid.set_is_slow(health.is_slow);
   bid.set_is_metadata_scarce(metadata_.get_metadata_free_bytes(store::MetadataUse::kGrowth) == 0);
-  bid.set_is_metadata_full(metadata_.get_metadata_free_bytes(store::MetadataUse::kEssential) == 0);
+  bid.set_is_metadata_full(metadata_.get_metadata_free_bytes(store::MetadataUse::kRepair) == 0);
   if (hooks_.complete_bid) hooks_.complete_bid(bid);
   bid.set_is_repair_pending(scheduler_.get_time() < repair_pending_until_);
   return bid;

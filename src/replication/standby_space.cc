@@ -16,7 +16,7 @@ constexpr double kNearlyFullUsage = 0.6;
 // A repair takes the ungranted capacity just when the standbys need it. While much of the store is empty, they may
 // use a multiple of it, up to a tenth of the store.
 constexpr uint64_t kMaxBorrowingFillPercent = 70;
-constexpr uint64_t kBorrowingFactor = 1;
+constexpr uint64_t kBorrowingFactor = 5;
 
 double get_usage(const StandbySpace& space, uint64_t used_bytes) {
   const bool may_borrow = space.store_used_bytes < space.store_capacity_bytes / 100 * kMaxBorrowingFillPercent;

@@ -116,8 +116,6 @@ void update_standbys(ShardEditor& editor) {
   if (!intents.empty() && !observations.are_usable(list_replica_intents(editor.get_shard()))) return;
 
   RecordList candidates = filter_records(present, [&](const proto::GrantRecord& standby) {
-    const proto::GrantReport* report = observations.find_report(standby);
-    if (report != nullptr && report->used_bytes() > observations.get_member(standby).unsold_bytes) return false;
     return standby.grant().is_standby() && !editor.has_failed(standby) && !editor.is_evacuating(standby);
   });
   candidates.insert(candidates.end(), intents.begin(), intents.end());

@@ -14,5 +14,19 @@
 - **Left:** with more copies such a disk counts as old, so `server confirm` is untrue for a disk with this damage
   (`KnownIssue.ConfirmationAcceptsADamagedLastCommit`). The reachable servers cannot tell it from a write that the power loss tore,
   for which the command must end the wait. Only the second device write in every pool would tell them apart.
+- **Reverted attempt** for that case (c460373c): every block write waits for its confirmation. The rollback ended, but pools missed
+  admitted targets without any fault. On real processes with three copies and emulated disks of 1,000 IOPS, on a busy host:
+
+  | Target | Runs | Median before, after | p99 before, after |
+  |---|---|---|---|
+  | 800 IOPS, 20 ms | 3 | 4.1 to 4.9 ms, 9.5 to 9.8 ms | 7.8 to 10.7 ms, 14.1 to 30.1 ms |
+  | 500 IOPS, 10 ms | 3 | 1.8 to 2.0 ms, 4.7 to 5.2 ms | 2.9 to 6.5 ms, 6.8 to 9.0 ms |
+  | 500 IOPS, 7 ms | 1 | 1.4 ms, 4.7 ms | 3.9 ms, 12.8 ms |
+  | 500 IOPS, 5 ms | 1 | 1.2 ms, 4.0 ms | 4.5 ms, 7.4 ms |
+
+  Three other simulated tests failed too; we did not analyze them. The loss needs a power loss, damage to that very commit, the absence of every
+  other holder and the command, so we judged the new bug worse.
+- **Rejected:** refusing the command after a recovery that found torn data. Ordinary power losses leave such data, and damage to the
+  commit's tail leaves no trace at all.
 - **Tests:** `StoreCorruptionTest.DamageRightAfterAnAcknowledgmentRollsBackNoOnlyCopyAndNoMetadata`,
   `LostBlock.DamageToTheLastWriteBeforeAPowerLossIsNoRollback`, `tests/reproductions/damaged_last_commit_rolls_back.py`.

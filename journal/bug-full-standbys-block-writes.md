@@ -8,5 +8,7 @@
   guarantee 4 lets the degraded pool refuse. A reviewer noted that this does not cover the run above, whose rack had room.
 - **Tried:** standbys borrow up to a tenth of a store that is sold but not filled. That postpones the wait, and can
   [fail another pool's writes](bug-standby-data-takes-granted-space.md), so we did not widen it.
-- **Not tried:** replacing a full standby while another server has a little room. Its data must reach a replica first.
+- **Failed attempt** (7373e8d5): replacing a standby whose data exceeds its server's unsold capacity. The test below failed as before, because
+  its rack has no third server. We built no case that it helps: a repair already takes any room that holds a shard.
+- **One cause with room in the rack** was [a deadlock of the repair](bug-standby-data-deadlocks-repair.md).
 - **Tests:** `KnownIssue.FullStandbysBlockWrites`, which also checks the degraded state and a read.

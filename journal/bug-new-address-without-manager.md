@@ -7,5 +7,6 @@
 - **Failed attempt,** for the case that all replicas run: resume once the original and the members that have not recorded it are no
   majority. Every resumption needs that rule, because the original may in turn reboot at its own address beside the clone. The test below
   then reads, but a reboot or a new rack beside one absent replica no longer does (seven tests fail).
+- **Rejected:** trusting the same host and storage at any address [admits a clone](bug-voteless-standby-blocks-new-address.md).
 - **Not tried:** applying the rule only after a resumption at another address. The records do not name addresses.
 - **Test:** `Resumption.KnownIssueRebootAtANewAddressWaitsForAManager`.

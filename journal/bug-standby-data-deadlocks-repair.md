@@ -15,6 +15,6 @@
 ## Open
 
 Tenants' writes reach every new replica, and with two copies also its standby. If they rewrite the pool faster than the backfills end,
-the store still fills, and the repair stalls. In simulation that took a repair that fills its server to 92% or more: 10 of 24 such
+the store still fills, and the repair stalls. In simulation that took a repair that fills its server to 92% or more: 9 of 24 such
 runs stalled, and none of 8 at 91% (`KnownIssue.WritesThatOutrunTheBackfillsStallARepair`). The manager would have to start only as many
 moves as fit beside the standby data. There was no time to build that.

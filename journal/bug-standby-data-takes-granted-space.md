@@ -9,4 +9,6 @@
 - **Cost:** less capacity is for sale while a server is away. A field in bids and one in reports.
 - **Rejected:** applying the limit to repairs, because standbys free their data only once the repair has ended. Without
   borrowing, writes in a sold-out fleet would stop in each rack failure, even on empty disks.
+- **Failed attempt** (3315c78a): no borrowing. The other pool's writes then succeeded
+  (`StandbyData.KnownIssueBorrowedSpaceFailsTheWritesOfAnotherPool`), but those of the first failed after 5 MiB instead of 22, on nearly empty disks.
 - **Tests:** `StandbyData`, `tests/reproductions/standby_data_takes_granted_space.py`.

@@ -10,6 +10,8 @@
   capacity first completes each volume's last stripe, so it remedies the refusal.
 - **Rejected:** exact fits in every cluster would give most pools' last volume stripes of 4 KiB. An excess in the
   servers' reserve is not granted capacity. A stripe size per segment would make older gateways misplace blocks.
+- **Failed attempt** to end the refusal (05aeb814): accepting the resize left the pool degraded, with 1 of 20 shards above its grant.
+  `FragmentedPool.KnownIssueSoldOutServersRefuseAResizeWithinTheCapacity` shows the refusal.
 - **Cost:** one round of calls for such a change. On sold-out servers, the last volume may be slower for large requests,
   and a resize cannot use up to one stripe per shard, or grow a volume whose last stripe is partial and on a full shard.
 - **Left:** a bid reserves nothing. If another pool buys the last bytes between it and the award, the pool is degraded

@@ -4,11 +4,12 @@
 - **How it showed:** replicas were removed behind a partition, acknowledged a write and returned. They exited with its only copies, and
   the shard waited for `pool accept-loss`.
 - **Cause:** only the process that the config names was a source, and none after a rebuild that may have lost configs. Removed servers
-  also kept reporting to their own manager, and exited at once if they knew of their removal at their start.
+  also kept reporting to their own manager.
 - **Fix:** the manager rejoins a removed server like any restarted member. After a reboot it waits until every member runs, and the
   disk counts as unverified. After a rebuild, a server is a source if its stored config has the same replicas and no move: each move
   involves a majority of the replicas, so a majority of such servers has every write. A removed manager refuses reports.
-- **Cost:** a removed server with data that is started again exits after up to 30 s instead of at once. One optional field.
+- **Cost:** one optional field.
+- **Withdrawn:** the same for a server that [restarts after it has learned of its removal](bug-restarted-removed-servers-serve-old-data.md).
 - **Open:** a removed majority of the voters that has moved the shard, or had an even number of copies, where an unknown standby may
   have voted. The shard then fails reads until `pool accept-loss`, and the disks keep the data. A fix must adopt the configs of a forked
   group. That was not built.

@@ -49,13 +49,10 @@ Task<> follow_slowdown_file(Runtime& runtime, EmulatedDevice& device, DeviceProf
 
 Task<> wait_until_removed(Runtime& runtime, server::Server& server) {
   const auto is_removed = [&] { return server.get_membership().is_removed(ServerId{server.get_ref().server_id()}); };
-  if (!is_removed()) {
-    while (!is_removed()) co_await sleep_until(runtime, runtime.get_next_tick(kRemovalPollInterval));
-    // This server may be the only one that knows of the removal so far.
-    co_await sleep_for(runtime, kRemovalPollInterval);
-  } else if (server.get_ledger().get_grants().empty()) {
-    co_return;
-  }
+  if (is_removed()) co_return;
+  while (!is_removed()) co_await sleep_until(runtime, runtime.get_next_tick(kRemovalPollInterval));
+  // This server may be the only one that knows of the removal so far.
+  co_await sleep_for(runtime, kRemovalPollInterval);
   co_await server.wait_for_repairs();
 }
 

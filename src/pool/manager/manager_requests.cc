@@ -44,16 +44,10 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observa
 bool excludes_lost_move(const proto::ReportMemberRequest& request, const proto::ShardConfig& config) {
   const auto stored =
       std::ranges::find(request.stored_configs(), config.shard_index(), &proto::ShardConfig::shard_index);
-  if (stored == request.stored_configs().end() || !stored->next_replicas().empty()) return false;
-  std::set<uint64_t> stored_ids;
-  for (const proto::ShardMember& replica : stored->replicas()) stored_ids.insert(replica.grant_id());
-  std::set<uint64_t> replica_ids;
-  for (const proto::ShardMember& replica : config.replicas()) replica_ids.insert(replica.grant_id());
-  // Beside a survivor, the removed replicas have become former members.
-  for (const proto::ShardMember& member : config.standbys()) {
-    if (member.former_role() == proto::ShardMember::REPLICA) replica_ids.insert(member.grant_id());
-  }
-  return stored_ids == replica_ids && replica_ids.size() % 2 == 1;
+  return stored != request.stored_configs().end() && stored->next_replicas().empty() &&
+         config.replicas_size() % 2 == 1 &&
+         std::ranges::equal(stored->replicas(), config.replicas(), {}, &proto::ShardMember::grant_id,
+                            &proto::ShardMember::grant_id);
 }
 
 // Returns the shards that wait for `pool accept-loss`, and whose writes the removed sender of `request` may have.

@@ -20,6 +20,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A blocked drain gave up its rack's votes](bug-blocked-rack-drain-drops-voters.md)
 - [A cancelled maintenance window refused the next one](bug-cancelled-maintenance-refuses-next.md)
 - [A volume that is created during a move overfills the old server](bug-cancelled-move-overfills-server.md)
+- [A cancelled write stayed on a majority without a synchronization](bug-cancelled-write-requests-no-sync.md)
 - [The simulator excused more than was proven](bug-checker-exemptions-without-proof.md)
 - [Two checks misjudged blocks without a reachable copy](bug-checker-misjudges-lost-blocks.md)
 - [A clone and its original were in disjoint majorities](bug-cloned-disk-stale-read.md)
@@ -38,6 +39,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [One corrupt block keeps a rebooted replica from recovering (open)](bug-corrupt-block-prevents-recovery.md)
 - [One corrupt block in the tail stopped its shard](bug-corrupt-last-write-blocks-shard.md)
 - [`pool create` fails when a rack has just become silent](bug-creation-fails-in-rack-outage.md)
+- [Damage to an only copy and to its confirmation rolls it back (open)](bug-damaged-confirmation-rolls-back.md)
 - [Damage to the last commit passes for a torn write](bug-damaged-last-commit-rolls-back.md)
 - [Unreadable events dim the whole dashboard](bug-dashboard-event-error.md)
 - [The dashboard omits maintenance windows](bug-dashboard-hidden-maintenance.md)
@@ -87,6 +89,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A server overwrote foreign data on a device that once had a store](bug-foreign-data-over-old-store.md)
 - [Former replicas vouched for an outdated layout](bug-former-majority-serves-stale-layout.md)
 - [A full metadata map hid a rollback](bug-full-metadata-hides-rollback.md)
+- [A server without metadata space rejects repairs (open)](bug-full-metadata-rejects-repair.md)
 - [One refused write made a shard with a full replica unreadable](bug-full-replica-blocks-reads.md)
 - [A deferred block failed reads although a majority was reachable](bug-full-replicas-hide-deferred-block.md)
 - [A full standby made a two-copy shard unreadable](bug-full-standby-blocks-reads.md)
@@ -159,12 +162,15 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [An old disk counted as intact after its copy had resumed](bug-old-disk-after-resumption.md)
 - [A founder whose disk is known to be old leads beside an empty server](bug-old-founder-leads-beside-empty-server.md)
 - [A gateway of 0.3.0 acknowledges writes on too few copies](bug-old-gateway-acknowledges-two-copies.md)
-- [A gateway of 0.4.0 or 0.3.0 needed a link between the replicas after a confirmation](bug-old-gateway-needs-peer-link.md)
+- [An old gateway read from the original of a disk within its epoch](bug-old-gateway-epoch-admits-original-disk.md)
+- [A gateway of 0.4.0 or 0.3.0 needs a link between the replicas after a confirmation (open)](bug-old-gateway-needs-peer-link.md)
 - [A gateway of 0.4.0 or 0.3.0 read from the original of a copied disk](bug-old-gateway-reads-original-disk.md)
 - [The seal of an old gateway hides a block (open)](bug-old-gateway-seal-hides-block.md)
+- [An old gateway writes to a disk copy of which no peer knows (open)](bug-old-gateway-writes-to-unannounced-copy.md)
 - [A manager of version 0.3.0 deletes an attached volume](bug-old-manager-deletes-attached-volume.md)
 - [A manager of version 0.3.0 released the last intact copy of a block](bug-old-manager-discards-last-intact-copy.md)
 - [A backup of a confirmed voter forked its group](bug-old-voter-forks-group.md)
+- [A pool with one copy doubled the write latency of other pools](bug-one-copy-neighbor-delays-other-pools.md)
 - [A pool with one copy missed the IOPS that it was granted](bug-one-copy-pool-misses-iops.md)
 - [An outdated directory entry made a rebuild report a loss](bug-outdated-directory-reports-loss.md)
 - [A rebuild served earlier data if exactly half of an outdated roster was removed](bug-outdated-roster-with-half-removed.md)
@@ -188,6 +194,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A rack's drain skips a silent server](bug-rack-drain-skips-silent-server.md)
 - [One crash during a move blocked writes and the repair for good](bug-rack-loss-deadlocks-move.md)
 - [A clean stop of the manager's rack starts repairs after 5 s](bug-rack-restart-moves-within-grace.md)
+- [A shortage of racks counted drained servers as unreachable](bug-rack-shortage-omits-drains.md)
 - [A raised capacity that did not fit released most of the IOPS](bug-raised-capacity-releases-iops.md)
 - [A capacity raise waited for IOPS that the pool itself held](bug-raised-capacity-waits-for-own-iops.md)
 - [A capacity raise with a lower p99 still waited for free IOPS](bug-raised-capacity-with-lower-p99-stays-unmet.md)
@@ -282,6 +289,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [`pool slo` ignored failed block status requests](bug-slo-ignores-failed-block-status.md)
 - [`pool slo` counted misses after a stopped gateway's volume was served again](bug-slo-misses-after-gateway-restart.md)
 - [A bad sector with slow errors blocked a drain](bug-slow-bad-sector-blocks-drain.md)
+- [A slow disk's backlog failed the requests of an idle pool](bug-slow-disk-backlog-fails-requests.md)
 - [A reader closed the connection of a writer on a slow link](bug-slow-gateway-link-closes-connection.md)
 - [An overload failed requests with every server up](bug-slow-link-amplifies-writes.md)
 - [More than one object per 64 KiB fills the block index (open)](bug-small-objects-fill-index.md)
@@ -298,6 +306,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A stalled disk and a deep write queue made reads fail](bug-stalled-disk-blocks-reads.md)
 - [A stalled standby with writes counts as drained](bug-stalled-standby-counts-as-drained.md)
 - [With a stalled disk, writes to several volumes failed late](bug-stalled-writes-time-out-per-volume.md)
+- [Standby data deadlocked a repair that fits (partly open)](bug-standby-data-deadlocks-repair.md)
 - [Space with standby data is sold](bug-standby-data-takes-granted-space.md)
 - [A cold start on starved processors does not end (open)](bug-starved-cold-start-never-ends.md)
 - [The status advised `pool accept-loss` while a repair copied from removed servers](bug-status-advises-accept-loss-during-repair.md)

@@ -250,11 +250,6 @@ std::optional<BlockContents> QuorumRead::assemble_contents() {
 }
 
 void QuorumRead::request_data(const HedgeTimer& timer, MemberSet late) {
-  // If the links to most members are congested, the cause is probably at this gateway, and a hedge would add to it.
-  if (const MemberSet pending = data_requests_.get_pending(); (pending & late).any()) {
-    const MemberSet congested = route_.find_congested();
-    if (route_.is_majority(congested)) late &= ~(pending & congested & route_.find_queueing(timer.get_elapsed_time()));
-  }
   while ((data_requests_.get_pending() & ~late).none()) {
     const MemberSet unsent = data_requests_.get_unsent() & ~timer.find_saturated_members(data_requests_.get_pending());
     // Until the versions are resolved, data that has arrived is presumed to be the latest.

@@ -72,8 +72,8 @@ void PeerChannel::record_request_latency(Duration latency) {
 }
 
 // Repeated requests have no latency sample. If only they fill the link, a ping behind them shows the queue time.
-void PeerChannel::record_queue_progress(bool has_data) {
-  if (get_ping_age() >= kMinOverloadLatency && (has_data || link_->get_pending_write_bytes() >= kBacklogBytes))
+void PeerChannel::record_queue_progress() {
+  if (get_ping_age() >= kMinOverloadLatency && link_->get_pending_write_bytes() >= kBacklogBytes)
     record_latency(get_ping_age());
 }
 

@@ -42,7 +42,7 @@ class PeerChannel {
   // Records how long the server took to complete a request.
   void record_request_latency(Duration latency);
   // Records the reply to any request other than a ping.
-  void record_queue_progress(bool has_data);
+  void record_queue_progress();
   void record_sent_write() { write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time()); }
   void record_finished_write() { write_wait_start_time_ = TimePoint::max(); }
   // Counts the payload of the writes whose replies are still needed. `byte_count` may be negative.

@@ -23,13 +23,6 @@ MemberSet ShardRoute::find_congested() const {
   return members;
 }
 
-MemberSet ShardRoute::find_queueing(Duration elapsed_time) const {
-  MemberSet members = get_all() & ~find_unreachable(kStallTime);
-  for (const size_t index : MemberIndices(members))
-    members[index] = elapsed_time < 2 * channels_[index]->get_overload_latency();
-  return members;
-}
-
 MemberSet ShardRoute::find_unreachable(Duration timeout) const {
   MemberSet members = find_unresponsive(timeout);
   for (const size_t index : MemberIndices(members)) {

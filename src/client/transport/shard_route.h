@@ -46,8 +46,6 @@ class ShardRoute : public replication::ShardQuorum {
 
   [[nodiscard]] MemberSet find_overloaded() const;
   [[nodiscard]] MemberSet find_congested() const;
-  // Returns the reachable members whose overload explains that a request is unanswered after `elapsed_time`.
-  [[nodiscard]] MemberSet find_queueing(Duration elapsed_time) const;
   // As find_unresponsive(), without the members whose overload explains their silence.
   [[nodiscard]] MemberSet find_unreachable(Duration timeout) const;
   // Returns the members whose disk has stalled, or that have finished no write for `timeout`, or longer in an overload.

@@ -1,6 +1,5 @@
 // An overload delays requests. It must not fail them while every server is up.
 
-#include "runtime/parallel.h"
 #include "simulation/runtime/shared_resources.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -178,31 +177,6 @@ INSTANTIATE_TEST_SUITE_P(ReplicaLink, SaturationWithLongQueue,
                              .bottleneck = Bottleneck::kReplicaLink, .limit = 250, .rack_count = 4}));
 
 TEST_P(SaturationWithLongQueue, FailsNoReadBesideAStalledDisk) { read_beside_stalled_disk(); }
-
-using SaturationByReads = Saturation;
-INSTANTIATE_TEST_SUITE_P(
-    GatewayLink, SaturationByReads,
-    testing::Values(SaturationCase{
-        .bottleneck = Bottleneck::kGatewayLink, .limit = 1250, .rack_count = 5, .queue_depth = 64}));
-
-TEST_P(SaturationByReads, TransfersMostDataOnce) {
-  constexpr uint64_t kReadBytes = 256 * kKiB;
-  constexpr size_t kReadCount = 384;
-  cluster.get_network().get_conditions().window_bytes = 64 * kKiB;
-  cluster.create_pool({.iops = 6000, .p99 = 10ms, .volume_bytes = kVolumeBytes});
-  SimulatedGateway& gateway = cluster.get_gateways().front();
-  ASSERT_OK(cluster.run_task(
-      gateway.write("db", kDefaultVolumeName, 0, Buffer::copy_from(std::vector<uint8_t>(kVolumeBytes, 1)))));
-  gateway.get_process().set_link(&link);
-  const TimePoint start_time = gateway.get_process().get_time();
-  EXPECT_OK(cluster.run_task(
-      run_until_failure(gateway.get_process(), kReadCount, GetParam().queue_depth, [&](size_t index) -> Task<Status> {
-        co_return (co_await gateway.read("db", kDefaultVolumeName, index * kReadBytes % kVolumeBytes, kReadBytes))
-            .status();
-      })));
-  const double transfer_s = kReadCount * kReadBytes / (GetParam().limit * 1e3);
-  EXPECT_LT(to_seconds(gateway.get_process().get_time() - start_time), 1.5 * transfer_s);
-}
 
 using KnownIssueOfSaturation = Saturation;
 INSTANTIATE_TEST_SUITE_P(ExtremeOverload, KnownIssueOfSaturation,

@@ -11,8 +11,6 @@ namespace {
 
 constexpr Duration kHandoverWait = 50ms;
 constexpr Duration kSealTimeout = 2s;
-// A disk that needs longer counts as stalled.
-constexpr Duration kSlowDiskTimeout = kMaxOverloadSilence;
 
 proto::FenceRequest make_fence_request(const Ownership& ownership) {
   const OwnerState& state = ownership.get_state();
@@ -25,22 +23,6 @@ proto::FenceRequest make_fence_request(const Ownership& ownership) {
   request.set_read_only_members(ownership.get_route().get_relocations().read_only.to_ulong());
   *request.mutable_resumptions() = state.resumptions;
   return request;
-}
-
-// Waits for the pending `calls` while a repetition could add no member to `succeeded`, and those that answer pings
-// are a majority. Their disks may need longer than the timeout of each repetition.
-Task<> wait_for_slow_disks(Ownership& ownership, replication::MemberCalls& calls, const MemberSet& succeeded,
-                           std::function<bool()> is_decided, TimePoint deadline) {
-  const ShardRoute& route = ownership.get_route();
-  const Runtime& runtime = ownership.get_runtime();
-  while (!is_decided() && runtime.get_time() < deadline) {
-    const MemberSet responsive = route.get_all() & ~route.find_unresponsive(kTimeoutPollInterval);
-    const MemberSet missing = responsive & ~succeeded;
-    if (missing.none() || (missing & ~calls.get_pending()).any() || !route.is_majority(responsive)) co_return;
-    for (const size_t index : MemberIndices(missing)) route.get_channel(index).maybe_ping();
-    ownership.get_state().locator.search_config();
-    co_await calls.wait_until(is_decided, runtime.get_time() + kTimeoutPollInterval);
-  }
 }
 
 class FenceRound {
@@ -65,9 +47,6 @@ class FenceRound {
       co_await calls.wait_until([&] { return is_decided() || (calls.get_pending() & route_.find_overloaded()).none(); },
                                 start_time + call_timeout_);
     }
-    if (options_.timeout >= kSealTimeout) {
-      co_await wait_for_slow_disks(ownership_, calls, result_.granted, is_decided, start_time + kSlowDiskTimeout);
-    }
     if (has_quorum()) {
       // With an answer from every member, no seal is necessary.
       const Duration delay =
@@ -91,8 +70,7 @@ class FenceRound {
     proto::FenceRequest request = request_;
     while (true) {
       *request.mutable_commit_state() = state_.commit_state.to_message();
-      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request,
-                                                        std::max(call_timeout_, kSlowDiskTimeout));
+      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, call_timeout_);
       if (absl::IsNotFound(response.status())) ownership_.record_deletion(index);
       if (!response.ok()) co_return ownership_.set_current(index, false);
       route_.get_channel(index).record_reply();
@@ -162,13 +140,11 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   request.set_volume_id(to_number(state.volume_id));
   request.set_epoch(ownership.get_epoch());
   *request.mutable_commit_state() = commit_state.to_message();
-  const Duration timeout = route.extend_timeout(kSealTimeout);
-  const TimePoint start_time = ownership.get_runtime().get_time();
   MemberSet sealed;
   MemberSet full;
   replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
     const Status status =
-        (co_await route.call_member(state.gateway.endpoint, index, request, std::max(timeout, kSlowDiskTimeout)))
+        (co_await route.call_member(state.gateway.endpoint, index, request, route.extend_timeout(kSealTimeout)))
             .status();
     sealed[index] = status.ok();
     full[index] = absl::IsResourceExhausted(status);
@@ -178,12 +154,9 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
     const MemberSet expected = calls.get_pending() & ~ownership.get_stalled_members();
     return !route.is_majority(sealed | expected) && route.is_majority(sealed | full);
   };
-  const auto is_decided = [&] { return ownership.has_ended() || route.is_majority(sealed) || lacks_space(); };
-  co_await calls.wait_until(is_decided, start_time + timeout);
-  co_await wait_for_slow_disks(ownership, calls, sealed, is_decided, start_time + kSlowDiskTimeout);
+  co_await calls.wait_until([&] { return ownership.has_ended() || route.is_majority(sealed) || lacks_space(); });
   if (route.is_majority(sealed)) co_return absl::OkStatus();
-  const bool has_timed_out = !is_decided();
-  if (lacks_space() || (has_timed_out && route.is_majority(sealed | full)))
+  if (lacks_space())
     co_return absl::ResourceExhaustedError(fmt::format("{} members have no space for the seal", full.count()));
   co_return absl::UnavailableError(fmt::format("only {} members stored the seal", sealed.count()));
 }

@@ -232,35 +232,5 @@ TEST_F(DiskBacklog, WriteDoesNotTimeOutWhileAcknowledgedOnesComplete) {
   EXPECT_GT(to_seconds(simulation.get_time() - start_time), 30);
 }
 
-TEST_F(DiskBacklog, TakeoverWaitsForADiskThatAMajorityNeeds) {
-  create_shard(3, 1);
-  Gateway& gateway = add_gateway();
-  ASSERT_OK(write_blocks(gateway, 1000, 1));
-  servers[2].device.get_options().min_latency = servers[2].device.get_options().max_latency = 3s;
-  ASSERT_OK(write_blocks(gateway, 0, 2));
-  stop_server(0);
-  cut_links(gateway, {1, 2, 3});
-  EXPECT_EQ(read_block(add_gateway(), 1000), 1);
-}
-
-struct StalledTakeover : ShardFixture, testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(OutageSeconds, StalledTakeover, testing::Values(4, 12, 19));
-
-TEST_P(StalledTakeover, StopsWaitingForTheDiskWhenAnotherMemberReturns) {
-  create_shard(3, 0);
-  Gateway& previous_gateway = add_gateway();
-  ASSERT_OK(write_blocks(previous_gateway, 0, 1));
-  ASSERT_EQ(read_block(previous_gateway, 0), 1);
-  cut_links(previous_gateway, {0, 1, 2});
-  servers[2].device.set_stalled(true);
-  Gateway& gateway = add_gateway();
-  const simulation::PartitionId partition = cut_links(gateway, {0});
-  const TimePoint heal_time = simulation.get_time() + GetParam() * 1s;
-  Timer timer(simulation, [&] { simulation.get_network().heal(partition); });
-  timer.start_at(heal_time);
-  EXPECT_EQ(read_block(gateway, 0), 1);
-  EXPECT_LT(to_seconds(simulation.get_time() - heal_time), 2);
-}
-
 }  // namespace
 }  // namespace fedpool::client

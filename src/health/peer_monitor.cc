@@ -259,7 +259,6 @@ class HeartbeatMonitor final : public PeerMonitor {
 
   void handle_contact(Peer& peer, const Address& address, Incarnation incarnation) {
     if (incarnation == peer.state.incarnation && !peer.is_silent) return;
-    if (peer.is_call_pending && address == peer.state.server.address()) return;
     // Without this limit, two servers that cannot accept each other's heartbeats would exchange them without a pause.
     if (std::exchange(peer.contact_tick, tick_count_) != tick_count_) start_heartbeat(peer, address);
   }

@@ -232,8 +232,6 @@ Task<> PoolMember::run_reports() {
     } else {
       is_report_due_ = true;
       delay = retry.draw_delay();
-      if (absl::IsDeadlineExceeded(status))
-        delay += runtime.get_random().add_jitter(compute_backoff(4s, 60s, failure_count));
     }
   }
 }

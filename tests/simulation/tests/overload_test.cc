@@ -1,5 +1,7 @@
 // An overload of the whole fleet must end by itself, and must not be taken for a failure.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/runtime/shared_resources.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -78,6 +80,35 @@ TEST_P(Overload, EndsWithinTenSecondsAndMovesNoData) {
 INSTANTIATE_TEST_SUITE_P(QueueDelays, Overload,
                          testing::Combine(testing::Values(Resource::kProcessors, Resource::kLinks),
                                           testing::Values(50, 300, 1000, 3000)));
+
+TEST(KnownIssue, OverloadedRackIsRepairedAsAFailedOne) {
+  SharedProcessors processors{1};
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 2});
+  const PoolId pool_id = cluster.create_pool(kLaxPool);
+  const std::string rack = cluster.get_server(cluster.get_pool_status(pool_id).members(0)).get_rack();
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (server.get_rack() == rack) server.get_process().set_processors(&processors);
+  }
+  for (Duration elapsed_time = 0s; elapsed_time < 1min; elapsed_time += 10ms) {
+    const TimePoint now = cluster.get_simulation().get_time();
+    processors.reserve_core(std::max<Duration>(0s, now + 3s - processors.reserve_core(0s, now)), now);
+    cluster.advance_time(10ms);
+  }
+  cluster.advance_time(20s);
+  const uint64_t move_count = cluster.get_counters(pool_id).started_move_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_count, 0), "move_count");
+}
+
+TEST(KnownIssue, AdmissionIgnoresLinkRates) {
+  SharedLink link{1.25e6};  // 305 blocks per second.
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  cluster.get_servers().front().get_process().set_link(&link);
+  cluster.advance_time(1min);
+  const PoolId pool_id = cluster.create_pool({.iops = 4000, .p99 = 50ms, .write_percent = 100});
+  cluster.advance_time(10s);
+  const proto::PoolState state = cluster.get_pool_status(pool_id).state();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, proto::POOL_STATE_HEALTHY), "state");
+}
 
 }  // namespace
 }  // namespace fedpool::simulation

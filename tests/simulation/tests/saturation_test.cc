@@ -1,5 +1,8 @@
 // An overload delays requests. It must not fail them while every server is up.
 
+#include <gtest/gtest-spi.h>
+
+#include "runtime/parallel.h"
 #include "simulation/runtime/shared_resources.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -178,6 +181,28 @@ INSTANTIATE_TEST_SUITE_P(ReplicaLink, SaturationWithLongQueue,
 
 TEST_P(SaturationWithLongQueue, FailsNoReadBesideAStalledDisk) { read_beside_stalled_disk(); }
 
+using SaturationByReads = Saturation;
+INSTANTIATE_TEST_SUITE_P(
+    GatewayLink, SaturationByReads,
+    testing::Values(SaturationCase{
+        .bottleneck = Bottleneck::kGatewayLink, .limit = 1250, .rack_count = 5, .queue_depth = 64}));
+
+TEST_P(SaturationByReads, KnownIssueSlowDownlinkFailsReads) {
+  constexpr uint64_t kReadBytes = 256 * kKiB;
+  constexpr size_t kReadCount = 384;
+  cluster.get_network().get_conditions().window_bytes = 64 * kKiB;
+  cluster.create_pool({.iops = 6000, .p99 = 10ms, .volume_bytes = kVolumeBytes});
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  ASSERT_OK(cluster.run_task(
+      gateway.write("db", kDefaultVolumeName, 0, Buffer::copy_from(std::vector<uint8_t>(kVolumeBytes, 1)))));
+  gateway.get_process().set_link(&link);
+  const auto read_part = [&](size_t index) -> Task<Status> {
+    co_return (co_await gateway.read("db", kDefaultVolumeName, index * kReadBytes % kVolumeBytes, kReadBytes)).status();
+  };
+  status = cluster.run_task(run_until_failure(gateway.get_process(), kReadCount, GetParam().queue_depth, read_part));
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "no read quorum");
+}
+
 using KnownIssueOfSaturation = Saturation;
 INSTANTIATE_TEST_SUITE_P(ExtremeOverload, KnownIssueOfSaturation,
                          testing::Values(SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 6000}));
@@ -185,7 +210,8 @@ INSTANTIATE_TEST_SUITE_P(ExtremeOverload, KnownIssueOfSaturation,
 TEST_P(KnownIssueOfSaturation, FailsRequests) {
   start_load();
   run_overload();
-  EXPECT_TRUE(cluster.wait_until([&] { return !status.ok(); }, 2min)) << "remove this known issue from README.md";
+  cluster.advance_time(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "DEADLINE_EXCEEDED");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cli/device_measurement.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/emulated_device.h"
@@ -27,6 +28,20 @@ TEST(DeviceMeasurement, ReportsAMarginBelowTheTrueRatesAndKeepsTheContents) {
   EXPECT_NEAR(profile->bandwidth_bytes_per_second, 0.7 * 50 * kMiB, 2 * kMiB);
   EXPECT_NEAR(to_seconds(profile->latency), 0.005, 0.0005);
   EXPECT_TRUE(std::ranges::equal(*simulation.run_task(device.read(0, kMiB)), contents));
+}
+
+TEST(DeviceMeasurement, KnownIssueWriteCacheOverstatesTheIops) {
+  constexpr DeviceProfile kSustainedProfile{.iops = 1000, .bandwidth_bytes_per_second = 50 * kMiB, .latency = 5ms};
+  DeviceProfile cached_profile = kSustainedProfile;
+  cached_profile.iops = 3000;
+  simulation::Simulation simulation(1);
+  auto& process = simulation.add_process("server");
+  simulation::SimulatedDevice backing_device(process);
+  EmulatedDevice device(process, backing_device, cached_profile);
+  Timer cache_full_timer(process, [&] { device.set_profile(kSustainedProfile); });
+  cache_full_timer.start_after(10s);
+  const double iops = simulation.run_task(measure_device(process, device)).value().iops;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(iops, kSustainedProfile.iops), "iops");
 }
 
 }  // namespace

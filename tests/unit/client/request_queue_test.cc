@@ -1,5 +1,7 @@
 // Requests that wait in a gateway for the budget, the bulk window or a quorum.
 
+#include <gtest/gtest-spi.h>
+
 #include "runtime/parallel.h"
 #include "unit/client/shard_fixture.h"
 
@@ -230,6 +232,18 @@ TEST_F(DiskBacklog, WriteDoesNotTimeOutWhileAcknowledgedOnesComplete) {
   const TimePoint start_time = simulation.get_time();
   EXPECT_OK(write_blocks(gateway, 0, 3));
   EXPECT_GT(to_seconds(simulation.get_time() - start_time), 30);
+}
+
+TEST_F(DiskBacklog, KnownIssueTakeoverTimesOutOnADiskThatAMajorityNeeds) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 1000, 1));
+  servers[2].device.get_options().min_latency = servers[2].device.get_options().max_latency = 3s;
+  ASSERT_OK(write_blocks(gateway, 0, 2));
+  stop_server(0);
+  cut_links(gateway, {1, 2, 3});
+  const int value = read_block(add_gateway(), 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 1), "Which is: -1");
 }
 
 }  // namespace

@@ -31,11 +31,21 @@ void SimulatedServer::crash(CrashKind kind) {
   instance_.reset();
 }
 
+bool SimulatedServer::has_rebooted_in_downtime(TimePoint time) const {
+  const auto next_start = has_rebooted_by_start_time_.upper_bound(time);
+  return next_start == has_rebooted_by_start_time_.end() ? has_lost_power_since_start() : next_start->second;
+}
+
+bool SimulatedServer::has_lost_power_since_start() const {
+  return !has_rebooted_by_start_time_.empty() && last_power_loss_time_ >= has_rebooted_by_start_time_.rbegin()->first;
+}
+
 Task<> SimulatedServer::run_startup() {
   Device& device = emulated_device_ ? static_cast<Device&>(*emulated_device_) : device_;
   Result<std::unique_ptr<server::Server>> instance = co_await server::start_server(process_, device, options_);
   if (instance.ok()) {
     instance_ = *std::move(instance);
+    has_rebooted_by_start_time_[process_.get_simulation().get_time()] = has_lost_power_since_start();
     instance_->get_group_host().set_commit_observer(commit_observer_);
   } else {
     exit_with_error(instance.status());

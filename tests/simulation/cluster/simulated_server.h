@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "runtime/emulated_device.h"
 #include "server/server.h"
 #include "simulation/runtime/device.h"
@@ -41,6 +43,8 @@ class SimulatedServer {
   // The name at construction. The server runs with get_options().name.
   [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
   [[nodiscard]] TimePoint get_last_power_loss_time() const { return last_power_loss_time_; }
+  // Whether the host lost power between its last completed start up to `time` and its next one.
+  [[nodiscard]] bool has_rebooted_in_downtime(TimePoint time) const;
   [[nodiscard]] const std::string& get_rack() const { return options_.rack; }
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
   server::ServerOptions& get_options() { return options_; }
@@ -51,6 +55,7 @@ class SimulatedServer {
   TaskScope& get_tasks() { return tasks_; }
 
  private:
+  [[nodiscard]] bool has_lost_power_since_start() const;
   Task<> run_startup();
   void exit_with_error(const Status& status);
 
@@ -61,6 +66,7 @@ class SimulatedServer {
   consensus::CommitObserver commit_observer_;
   Status exit_status_;
   TimePoint last_power_loss_time_ = TimePoint::min();
+  std::map<TimePoint, bool> has_rebooted_by_start_time_;
   Timer exit_timer_;
   std::unique_ptr<server::Server> instance_;
   TaskScope tasks_;

@@ -33,12 +33,18 @@ bool has_observed(const HistoryOperation& read, const HistoryOperation& write) {
   return false;
 }
 
-// Returns when `write` itself, or a write of its block that did not end before it started, was first acknowledged.
-int64_t find_overwrite_time(const std::vector<HistoryOperation>& history, const HistoryOperation& write) {
+// Returns when a request first showed that the failed `write` was gone: an acknowledged write of its block that did not
+// end before it started, or a read without it that started after both it and `loss_time`.
+int64_t find_disappearance_time(const std::vector<HistoryOperation>& history, const HistoryOperation& write,
+                                int64_t loss_time) {
   int64_t time = kNoEndTime;
   for (const HistoryOperation& other : history) {
-    if (other.kind == Kind::kWrite && other.end_time >= write.start_time &&
-        other.first_sector / kSectorsPerBlock == write.first_sector / kSectorsPerBlock) {
+    if (other.first_sector / kSectorsPerBlock != write.first_sector / kSectorsPerBlock) continue;
+    const bool is_later_read = other.kind == Kind::kRead && other.start_time > std::max(loss_time, write.end_time) &&
+                               other.first_sector < write.first_sector + write.values.size() &&
+                               write.first_sector < other.first_sector + other.values.size() && !other.values.empty();
+    if (is_later_read ? !has_observed(other, write)
+                      : other.kind == Kind::kWrite && other.end_time >= write.start_time) {
       time = std::min(time, other.end_time);
     }
   }
@@ -90,10 +96,19 @@ void CheckedVolume::check_history() {
   if (context_.scenario.overlap == FaultOverlap::kAny) {
     split_history_by_block();
     for (const Rollback& rollback : context_.rollbacks) {
-      if (rollback.server->get_last_power_loss_time() >= rollback.image_time) forget_rolled_back_reads(rollback);
+      check_reads_until(rollback.time);
+      forget_rolled_back_reads(rollback);
     }
   }
-  const Status status = check_linearizability(history_);
+  check_reads_until(TimePoint::max());
+}
+
+void CheckedVolume::check_reads_until(TimePoint end_time) const {
+  std::vector<HistoryOperation> history = history_;
+  std::erase_if(history, [&](const HistoryOperation& operation) {
+    return operation.kind == Kind::kRead && operation.end_time > to_history_time(end_time);
+  });
+  const Status status = check_linearizability(history);
   FEDPOOL_CHECK(status.ok(), "not linearizable: {}, {}", context_.pools.at(pool_id_).name, get_message(status));
 }
 
@@ -229,23 +244,27 @@ void CheckedVolume::split_history_by_block() {
   }
 }
 
-// A write that was read without a write quorum may vanish when every disk that holds it is lost, or one is rolled back
-// on a host that reboots. docs/internals/failed-writes.md proves this exception. Requires operations of one block each.
+// A write that was read but never acknowledged may vanish when every disk that holds it is destroyed, or one is rolled
+// back across a reboot. docs/internals/failed-writes.md proves both cases. Requires operations of one block each.
 void CheckedVolume::forget_rolled_back_reads(const Rollback& rollback) {
-  const auto is_lost = [&](const auto& holder) {
-    const std::string name(holder.first);
-    return context_.removed_server_names.contains(name) || context_.durability.is_disk_damaged(name);
+  if (!rollback.is_destruction && !rollback.server->has_rebooted_in_downtime(rollback.time)) return;
+  const auto is_destroyed = [&](const auto& holder) {
+    return context_.removed_server_names.contains(std::string(holder.first));
   };
+  const std::string& server_name = rollback.server->get_name();
   const int64_t time = to_history_time(rollback.time);
   for (const HistoryOperation& write : history_) {
-    if (write.kind == Kind::kRead || (write.kind == Kind::kWrite && write.end_time <= time)) continue;
+    if (write.kind != Kind::kIndeterminateWrite) continue;
     const Holders holders = find_holders(write, write.first_sector, rollback.time);
-    if (!holders.has_version_above_quorum(rollback.server->get_name())) continue;
-    if (rollback.is_destruction && !std::ranges::all_of(holders.version_by_server, is_lost)) continue;
+    if (!holders.has_version_above_quorum(server_name)) continue;
+    if (rollback.is_destruction && !std::ranges::all_of(holders.version_by_server, is_destroyed)) continue;
+    if (find_holders(write, write.first_sector, rollback.image_time).version_by_server[server_name] ==
+        holders.version_by_server.at(server_name))
+      continue;
     // A nonzero value is unique, so any write quorum with it belongs to this write.
     if (write.values.front() != 0 && holders.quorum_version != Version()) continue;
-    // The remaining holder may return the write after the rollback too, but not once it is overwritten.
-    const int64_t last_start_time = std::max(time, find_overwrite_time(history_, write));
+    // The remaining holder may return the write after the rollback too, but not once it has disappeared.
+    const int64_t last_start_time = std::max(time, find_disappearance_time(history_, write, time));
     for (HistoryOperation& read : history_) {
       if (read.kind == Kind::kRead && read.start_time < last_start_time && has_observed(read, write)) {
         FEDPOOL_COVER("workload.read_of_rolled_back_write");

@@ -55,6 +55,8 @@ class CheckedVolume {
   [[nodiscard]] bool is_zeroing_of_empty_block(const HistoryOperation& write, uint64_t sector) const;
   void record_operation(HistoryOperation operation);
   [[nodiscard]] uint64_t get_length(const HistoryOperation& operation) const;
+  // Checks the history without the reads that ended after `end_time`.
+  void check_reads_until(TimePoint end_time) const;
   void split_history_by_block();
   void forget_rolled_back_reads(const Rollback& rollback);
   // Returns where the value that `write` gives `sector` was durable at `time`.

@@ -91,10 +91,6 @@ Task<> fail_operations(Fault fault) {
   fault.server.get_device().get_options().*kFlag = false;
 }
 
-Task<> fail_reads(Fault fault) {
-  if (try_damage_disk(fault.context, fault.server)) co_await fail_operations<&DeviceOptions::fails_reads>(fault);
-}
-
 Task<> fail_syncs(Fault fault) {
   fault.server.get_device().get_options().caches_failed_syncs = fault.context.random.draw_bool(0.5);
   co_await fail_operations<&DeviceOptions::fails_syncs>(fault);
@@ -251,7 +247,7 @@ std::vector<FaultKind> list_disk_faults() {
       {"sole_voter_disk", kOneServer, install_sole_voter_disk},
       {"corruption", kOneServer, corrupt_disk<BlockDamage::kInvertedBit>},
       {"unreadable_blocks", kOneServer, corrupt_disk<BlockDamage::kReadError>},
-      {"failed_reads", kOneServer, fail_reads},
+      {"failed_reads", kOneServer, fail_operations<&DeviceOptions::fails_reads>},
       {"failed_writes", kOneServer, fail_operations<&DeviceOptions::fails_writes>},
       {"failed_syncs", kOneServer, fail_syncs},
       {"stalled_disk", kOneServer, stall_disk},

@@ -54,21 +54,40 @@ Status scan_volume(RunContext& context, SimulatedGateway& gateway, CheckedVolume
   return context.cluster.run_task(volume.run_request(gateway, scan));
 }
 
-// Whether the operator reaches a voter or member. Otherwise nothing shows that the pool still exists.
-bool is_pool_reachable(RunContext& context, PoolId pool_id) {
+// Whether the operator reaches a voter, a member or a replica of the directory. No other server knows of the pool.
+bool is_pool_known(RunContext& context, PoolId pool_id) {
   return std::ranges::any_of(context.list_servers(), [&](const SimulatedServer* server) {
     return context.is_reachable(context.cluster.get_admin_process(), *server) &&
            (server->find_group(consensus::GroupId{to_number(pool_id)}) != nullptr ||
+            server->find_group(context.cluster.get_directory_group_id()) != nullptr ||
             std::ranges::any_of(server->get_instance()->get_ledger().get_grants(),
                                 [&](const auto& entry) { return PoolId{entry.second.pool_id()} == pool_id; }));
+  });
+}
+
+// No request can read a shard without a block of any volume, so its reachable members decide.
+bool may_unused_shard_be_unavailable(RunContext& context, const SimulatedGateway& gateway, PoolId pool_id,
+                                     std::list<Workload>& workloads) {
+  std::set<uint32_t> used_indices;
+  for (Workload& workload : workloads) {
+    const CheckedVolume& volume = workload.get_volume();
+    if (volume.get_pool_id() != pool_id) continue;
+    for (const uint64_t block : volume.list_first_blocks_of_shards())
+      used_indices.insert(volume.map_block(block).shard_index);
+  }
+  return std::ranges::any_of(context.control_plane.get_layouts().at(pool_id).shards(), [&](const auto& config) {
+    return !used_indices.contains(config.shard_index()) &&
+           !must_serve_reads(context, gateway, pool_id, config.shard_index());
   });
 }
 
 Status compare_state(RunContext& context, SimulatedGateway& gateway, PoolId pool_id, std::list<Workload>& workloads) {
   const Result<proto::PoolStatus> report =
       context.cluster.run_task(context.cluster.get_admin().get_pool(context.pools.at(pool_id).name));
-  if (!report.ok() && !absl::IsNotFound(report.status()) && !is_pool_reachable(context, pool_id))
+  if (!report.ok() && !absl::IsNotFound(report.status()) && !is_pool_known(context, pool_id)) {
+    FEDPOOL_COVER("exception.unknown_pool");
     return absl::OkStatus();
+  }
   if (!report.ok()) return absl::InternalError("no status: " + report.status().ToString());
   FEDPOOL_COVER("lasting.state_compared");
   const auto make_error = [&](std::string_view observation, const Status& cause) {
@@ -85,12 +104,9 @@ Status compare_state(RunContext& context, SimulatedGateway& gateway, PoolId pool
   };
   const Status read_status = access_volumes(scan_volume);
   if (report->state() == proto::POOL_STATE_UNAVAILABLE) {
-    // A shard without a block of any volume cannot be read.
-    const bool has_unused_shard = std::ranges::none_of(workloads, [&](Workload& workload) {
-      return workload.get_volume().get_pool_id() == pool_id &&
-             workload.get_volume().list_first_blocks_of_shards().size() >= report->shard_count();
-    });
-    return read_status.ok() && !has_unused_shard ? make_error("but readable", read_status) : absl::OkStatus();
+    return read_status.ok() && !may_unused_shard_be_unavailable(context, gateway, pool_id, workloads)
+               ? make_error("but readable", read_status)
+               : absl::OkStatus();
   }
   if (!read_status.ok()) return {read_status.code(), make_error("but unreadable", read_status).message()};
   if (report->state() != proto::POOL_STATE_HEALTHY) return absl::OkStatus();

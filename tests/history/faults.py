@@ -4,9 +4,9 @@ import itertools
 import random
 import signal
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from harness.waiting import wait_for_manager, wait_until
 from history.cluster import Gateway, NetworkedFleet
@@ -29,6 +29,8 @@ class Impact:
     impaired_servers: Sequence[Server] = ()
     # False if only the reads of a majority of the copies are promised, and neither writes nor a standby's vote.
     is_exact: bool = True
+    # By pool name: the copy count that the fault has requested.
+    raised_copy_counts: Mapping[str, int] = field(default_factory=dict)
 
 
 Fault = AbstractContextManager[Impact]
@@ -119,7 +121,7 @@ class Faults:
                 self._sleep_up_to(0.3)
             self._sleep_up_to(0.5)
         with self._partition_hosts(self._fleet.gateways, servers):
-            yield Impact(impaired_servers=servers, is_exact=False)
+            yield Impact(impaired_servers=servers)
 
     @contextmanager
     def cut_random_links(self) -> Iterator[Impact]:
@@ -157,7 +159,7 @@ class Faults:
         self._sleep_up_to(4)
         with self._isolate_servers([peer for peer in self._draw_racks(1) if peer is not server]) as impact:
             self._actions.restart_old(server)
-            yield Impact(impact.servers, impaired_servers=[server], is_exact=False)
+            yield Impact(impact.servers, impaired_servers=[server])
 
     @contextmanager
     def destroy_all_but_one_copy(self) -> Iterator[Impact]:
@@ -195,7 +197,7 @@ class Faults:
         self._fleet.cli.run("pool", "set", name, f"--copies={pool.copies + 1}")
         self._sleep_up_to(1)
         with self._fail_servers([server]):
-            yield Impact([server], is_exact=False)
+            yield Impact([server], raised_copy_counts={name: pool.copies + 1})
         wait_until(lambda: self._fleet.cli.run("pool", "set", name, f"--copies={pool.copies}"), "pool set")
 
     # Mistakes of the operator.
@@ -268,7 +270,7 @@ class Faults:
     @contextmanager
     def fail_rack_after_hiding_writes(self) -> Iterator[Impact]:
         with self.hide_unacknowledged_writes(), self._isolate_servers(self._draw_racks(1)) as impact:
-            yield Impact(impact.servers, is_exact=False)
+            yield impact
 
     # Combinations.
 

@@ -88,7 +88,7 @@ class RecordingClient:
     def read_volume(self, sector_count: int | None = None) -> set[str]:
         """Read the first `sector_count` sectors, by default all."""
         sectors = range(sector_count or self.get_sector_count())
-        return self.complete_requests(
+        return self.run_requests(
             [Request("read", sectors[first : first + SECTORS_PER_MIB]) for first in sectors[::SECTORS_PER_MIB]]
         )
 

@@ -79,7 +79,10 @@ class RecordedVolume:
         voter_count = self._copy_count + (impact.is_exact and self._copy_count % 2 == 0)
         is_readable = 2 * len(failed_racks) < voter_count
         if is_readable:
-            self._probe_gateways(impact, expects_writes=has_enough_racks and impact.is_exact)
+            unusable_servers = [*impact.servers, *impact.impaired_servers]
+            racks = {server.rack_index for server in self._fleet.servers.values() if server not in unusable_servers}
+            copy_count = impact.raised_copy_counts.get(self._pool_name, self._copy_count)
+            self._probe_gateways(impact, expects_writes=len(racks) >= copy_count and impact.is_exact)
         if usable_racks and not has_enough_racks:
             states = {"degraded"} if is_readable else {"degraded", "unavailable"}
             self._wait_for_state(impact, states if 2 * len(usable_racks) > voter_count else {"unavailable"})

@@ -161,6 +161,13 @@ uint64_t Member::get_resumption_token() const {
   return to_number(context_.incarnation) + token_renewal_count_;
 }
 
+// A comparison needs no synchronization. Another incarnation or a copy of this disk may have reported one.
+bool Member::is_convergence_excluded() const {
+  return is_active() && quorum_->get_next_replicas()[*index_] && status_.synced_number != config_number_ &&
+         !is_comparing(get_config()) && !needs_recovery_ &&
+         Incarnation{quorum_->get_members()[*index_]->incarnation()} == context_.incarnation;
+}
+
 void Member::deactivate() {
   is_deactivated_ = true;
   index_.reset();

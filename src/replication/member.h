@@ -151,6 +151,8 @@ class Member {
   void mark_recovered();
   // Records that the replica has merged a sync quorum under the present config.
   void mark_synced();
+  // Whether the convergence of the present config needs that of this replica, and no process can have reported it.
+  [[nodiscard]] bool is_convergence_excluded() const;
   // Keeps the first range until the next config or mark_synced().
   void report_hidden_blocks(VolumeId volume_id, BlockRange blocks);
   // Takes precedence over that range, until the next call.

@@ -78,7 +78,10 @@ class Resumption {
   Task<std::optional<uint64_t>> agree_on_min_epoch() {
     const bool needs_peers = !member_.has_writes_of(entry_) && !FEDPOOL_PLANTED_BUG("resume_without_peers");
     // A majority without this server shares an intact disk with each earlier quorum if this disk is the old one.
-    const QuorumPredicate is_majority = [this](MemberSet members) { return quorum_->is_majority(members); };
+    // Each of those includes a majority of the present voters, until a move or a hand-over ends.
+    const QuorumPredicate is_majority = [this](MemberSet members) {
+      return has_unsynced_peer_ ? quorum_->is_sync_quorum(members) : quorum_->is_majority(members);
+    };
     if (needs_peers && !co_await exchange_epochs(0, is_majority)) co_return co_await skip_levels();
     const uint64_t min_epoch = get_next_generation(highest_epoch_);
     // This also fails if a member has acted under a later config.
@@ -175,6 +178,7 @@ class Resumption {
     const auto response = co_await context_.endpoint.call(get_address(index), request, kExchangeTimeout);
     if (!response.ok()) co_return 0;
     if (response->has_newer_config()) member_.apply_config(response->newer_config());
+    has_unsynced_peer_ |= response->is_convergence_excluded() || FEDPOOL_PLANTED_BUG("resume_without_next_voters");
     co_return response->recorded_epoch();
   }
 
@@ -234,6 +238,7 @@ class Resumption {
   MemberSet answered_;  // In the latest exchange.
   Relocations relocations_;
   uint64_t highest_epoch_ = 0;
+  bool has_unsynced_peer_ = false;  // See Member::is_convergence_excluded().
   std::optional<bool> is_config_verified_;
 };
 
@@ -295,6 +300,7 @@ Task<Result<proto::ExchangeEpochRequest::Response>> serve_exchange_epoch(Member&
     co_await member.wait_for_writes();
   }
   response.set_recorded_epoch(record.load_epoch());
+  response.set_is_convergence_excluded(member.is_convergence_excluded());
   co_return response;
 }
 

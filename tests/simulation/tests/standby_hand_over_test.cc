@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "replication/epoch.h"
 #include "replication/quorum.h"
+#include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -137,6 +138,64 @@ TEST(LostStandby, IsNamedIfARestartedReplicaCannotCatchUpWithoutIt) {
   const std::string reason =
       fmt::format("{} in {} is unreachable; restore the servers", standby.get_name(), standby.get_rack());
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, reason, 20s));
+}
+
+// A pool with one shard and six voters. Block 0 has the value 1.
+class RebootInHandOver : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+    cluster.advance_time(20s);
+    ASSERT_EQ(list_voters(cluster, pool_id).size(), 6);
+  }
+
+  proto::ShardConfig get_config() { return cluster.get_pool_layout(pool_id).shards(0); }
+
+  // Leaves only the replicas and the first standby running.
+  void interrupt_hand_over(bool has_peer_synced) {
+    if (!has_peer_synced) cluster.get_network().partition({&peer.get_process()}, {&standby.get_process()});
+    ASSERT_OK(set_drain(cluster, standby));
+    rebooted.crash(CrashKind::kPowerLoss);
+    const auto is_interruption_due = [&] {
+      const auto status = peer.get_instance()->get_replica_host().get_status(GrantId{peer_entry.grant_id()});
+      return get_config().is_standby_leaving() &&
+             (has_peer_synced ? status->synced_number : status->config_number) == get_config().number();
+    };
+    ASSERT_TRUE(cluster.wait_until(is_interruption_due, 10s, 1ms));
+    ASSERT_TRUE(get_config().next_replicas().empty());
+    for (SimulatedServer& server : cluster.get_servers()) {
+      if (server.is_serving() && &server != &peer && &server != &standby) server.crash();
+    }
+    // The standby then cannot complete the synchronization of the peer.
+    if (!has_peer_synced) reboot_server(standby);
+    cluster.get_network().heal_all();
+    rebooted.start();
+  }
+
+  LoadedCluster cluster{{.rack_count = 6, .servers_per_rack = 2}};
+  PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .copy_count = 2});
+  SimulatedServer& rebooted = cluster.get_plain_member(pool_id);
+  proto::ShardMember peer_entry =
+      get_config().replicas(get_config().replicas(0).server().name() == rebooted.get_name() ? 1 : 0);
+  SimulatedServer& peer = cluster.get_server(peer_entry.server().name());
+  SimulatedServer& standby = cluster.get_server(get_config().standbys(0).server().name());
+};
+
+TEST_F(RebootInHandOver, ReplicaResumesWithoutTheNextStandby) {
+  ASSERT_NO_FATAL_FAILURE(interrupt_hand_over(false));
+  EXPECT_TRUE(cluster.read_block(pool_id, 0).value_or(Block()) == make_block(1));
+}
+
+// The next standby and the rebooted replica may have ended the hand-over and acknowledged a write.
+TEST_F(RebootInHandOver, ReplicaWaitsIfItsPeerHasSynchronized) {
+  ASSERT_NO_FATAL_FAILURE(interrupt_hand_over(true));
+  EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
+}
+
+TEST_F(RebootInHandOver, DetectsAResumptionAfterThePeerHasSynchronized) {
+  const auto planted_bug = enable_planted_bug("resume_without_next_voters");
+  ASSERT_NO_FATAL_FAILURE(interrupt_hand_over(true));
+  EXPECT_OK(cluster.read_block(pool_id, 0).status());
 }
 
 }  // namespace

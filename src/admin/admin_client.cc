@@ -40,7 +40,7 @@ std::vector<VolumeInfo> make_volume_infos(const auto& pool) {
 template <typename Request>
 Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc::Endpoint& endpoint,
                                                            directory::DirectoryClient& directory, proto::PoolRef pool,
-                                                           Request request) {
+                                                           Request request, std::string* warning) {
   request.set_pool_id(pool.pool_id());
   consensus::LeaderClient client(runtime, endpoint, consensus::GroupId{pool.pool_id()},
                                  {pool.voters().begin(), pool.voters().end()});
@@ -71,6 +71,7 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
   }
   if constexpr (requires { response->warning(); }) {
     if (status.ok() && !response->warning().empty()) log_warning("{}", response->warning());
+    if (status.ok() && warning != nullptr) *warning = response->warning();
   }
   if (status.ok()) co_return response;
   if (!absl::IsUnavailable(status)) co_return status;
@@ -152,10 +153,11 @@ AdminClient::AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::v
       resolver_(runtime, endpoint, fleet_, directory_) {}
 
 template <typename Request>
-Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request) {
+Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request,
+                                                                   std::string* warning) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  auto response = co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request));
+  auto response = co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request), warning);
   FEDPOOL_CO_RETURN_IF_ERROR(translate_manager_status(response.status()));
   co_return response;
 }
@@ -221,12 +223,13 @@ Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request) {
   }
 }
 
-Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_name, TargetChange change) {
+Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_name, TargetChange change,
+                                                             std::string* warning) {
   if (change.ByteSizeLong() == 0) {
     co_return absl::InvalidArgumentError("nothing to change: give the capacity, IOPS, p99, copies or write percentage");
   }
   change.set_request_id(runtime_.get_random().draw_id<uint64_t>());
-  const auto response = co_await call_manager(pool_name, change);
+  const auto response = co_await call_manager(pool_name, change, warning);
   if (!response.ok()) co_return response.status();
   co_return response->target();
 }
@@ -235,13 +238,18 @@ Task<Status> AdminClient::accept_loss(std::string pool_name) {
   co_return (co_await call_manager(pool_name, proto::AcceptLossRequest())).status();
 }
 
-Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
+Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced, std::string* warning) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
   proto::DeletePoolRequest deletion;
   deletion.set_is_forced(is_forced);
-  const Status status = (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion)).status();
+  const Status status =
+      (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion, warning)).status();
   if (!absl::IsUnavailable(status)) co_return translate_manager_status(status);
+  // The group may end before it has answered. Its manager frees the name only after the confirmation.
+  if (absl::IsNotFound((co_await directory_.find_pool_by_id(PoolId{pool->pool_id()})).status())) {
+    co_return absl::OkStatus();
+  }
   if (!is_forced) {
     co_return absl::UnavailableError(get_message(status) +
                                      "; if all of its voters are removed, delete it with --force");
@@ -262,6 +270,17 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced) {
       fmt::format("the deletion of pool {} is recorded but not confirmed: a member that is not removed may serve its "
                   "data until it reaches the directory",
                   pool_name));
+}
+
+Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string pool_name,
+                                                                  proto::LayoutSelection selection) {
+  Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, std::move(selection));
+  if (!absl::IsUnavailable(layout.status())) co_return layout;
+  const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
+  if (!pool.ok() || !(co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front().is_deleting()) {
+    co_return layout;
+  }
+  co_return absl::NotFoundError(fmt::format("the deletion of pool {} is recorded but not confirmed", pool_name));
 }
 
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
@@ -322,12 +341,12 @@ Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::s
 }
 
 Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, std::string volume_name,
-                                                       uint64_t size_bytes) {
+                                                       uint64_t size_bytes, std::string* warning) {
   proto::CreateVolumeRequest request;
   request.set_name(volume_name);
   request.set_size_bytes(size_bytes);
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
-  const Status status = (co_await call_manager(pool_name, request)).status();
+  const Status status = (co_await call_manager(pool_name, request, warning)).status();
   if (status.ok()) co_return CreateOutcome::kCreated;
   if (!absl::IsAlreadyExists(status)) co_return status;
   const Result<VolumeInfo> volume = co_await get_volume(pool_name, volume_name);
@@ -341,33 +360,35 @@ Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::str
   proto::LayoutSelection selection;
   selection.add_volume_names(volume_name);
   selection.set_omits_shards(true);
-  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, selection);
+  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
   if (!layout.ok()) co_return layout.status();
   const auto volume = std::ranges::find(layout->volumes(), volume_name, &proto::VolumeLayout::name);
   if (volume != layout->volumes().end()) co_return make_volume_info(*layout, *volume);
   co_return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool_name, volume_name));
 }
 
-Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes) {
+Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
+                                        std::string* warning) {
   proto::ResizeVolumeRequest request;
   request.set_name(volume_name);
   request.set_size_bytes(size_bytes);
-  co_return (co_await call_manager(pool_name, request)).status();
+  co_return (co_await call_manager(pool_name, request, warning)).status();
 }
 
-Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volume_name, bool is_forced) {
+Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volume_name, bool is_forced,
+                                        std::string* warning) {
   proto::DeleteVolumeRequest request;
   request.set_is_forced(is_forced);
   request.set_name(volume_name);
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
-  co_return (co_await call_manager(pool_name, request)).status();
+  co_return (co_await call_manager(pool_name, request, warning)).status();
 }
 
 Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name) {
   proto::LayoutSelection selection;
   selection.set_has_all_volumes(true);
   selection.set_omits_shards(true);
-  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, selection);
+  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
   if (!layout.ok()) co_return layout.status();
   co_return make_volume_infos(*layout);
 }
@@ -380,6 +401,7 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
   std::vector<std::string> unconfirmed_names;
   for (const proto::PoolStatus& pool :
        co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.requests_confirmation = true})) {
+    if (pool.is_deleting()) continue;
     const bool has_volume_ids = pool.volumes().empty() || pool.volumes(0).volume_id() != 0;
     if (has_volume_ids && pool.is_confirmed() && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
       std::ranges::move(make_volume_infos(pool), std::back_inserter(listing.volumes));
@@ -405,11 +427,12 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
   co_return listing;
 }
 
-Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string pool_name, std::string label) {
+Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string pool_name, std::string label,
+                                                                  std::string* warning) {
   FEDPOOL_CO_RETURN_IF_ERROR(validate_name(label));
   proto::IssueCredentialRequest request;
   request.set_identity(make_identity(pool_name, label));
-  const auto response = co_await call_manager(pool_name, request);
+  const auto response = co_await call_manager(pool_name, request, warning);
   if (!response.ok()) co_return response.status();
   co_return response->credential();
 }
@@ -428,7 +451,7 @@ Task<Status> AdminClient::revoke_credential(std::string pool_name, std::string l
 }
 
 Task<Result<std::vector<std::string>>> AdminClient::list_credentials(std::string pool_name) {
-  const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name);
+  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, {});
   if (!layout.ok()) co_return layout.status();
   std::vector<std::string> labels;
   for (const proto::PoolCredential& credential : layout->credentials()) {

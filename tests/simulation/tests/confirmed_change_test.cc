@@ -1,5 +1,7 @@
 // Commands report success only for changes that every majority of a shard knows.
 
+#include "admin/api_tokens.h"
+#include "admin/http_api.h"
 #include "pool/member.pb.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -83,6 +85,32 @@ TEST_F(UnconfirmedPoolDeletion, KeepsTheNameAcrossManagersUntilTheReplicasAreRem
   EXPECT_OK(create_pool());
 }
 
+TEST_F(UnconfirmedPoolDeletion, LeavesNoVolumesToList) {
+  const Result<admin::VolumeListing> listing = cluster_.run_task(admin_.list_all_volumes());
+  ASSERT_OK(listing.status());
+  EXPECT_OK(listing->status);
+  EXPECT_TRUE(listing->volumes.empty());
+  EXPECT_THAT(cluster_.run_task(admin_.list_volumes("db")).status(), has_error(StatusCode::kNotFound, "deletion"));
+}
+
+TEST(PoolDeletion, SucceedsIfTheGroupEndsBeforeItsAnswerArrives) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  cluster.advance_time(20s);
+  SimulatedServer* manager = cluster.find_manager(pool_id);
+  const SimulatedServer& replica = cluster.get_server(cluster.get_pool_status(pool_id).members(0));
+  std::optional<Status> status;
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> { status = co_await cluster.get_admin().delete_pool("db", /*is_forced=*/true); });
+  const auto is_released = [&] { return replica.get_instance()->get_ledger().get_grants().empty(); };
+  ASSERT_TRUE(cluster.wait_until(is_released, 10s, 0s));
+  cluster.get_network().partition({&cluster.get_admin_process()}, {&manager->get_process()});
+  cluster.advance_time(10s);
+  cluster.get_network().heal_all();
+  ASSERT_TRUE(cluster.wait_until([&] { return status.has_value(); }, 2min, 0s));
+  EXPECT_EQ(status, absl::OkStatus());
+}
+
 TEST(VoterlessPool, KeepsItsNameUntilItsSilentMembersAreRemoved) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = 64 * kMiB, .iops = 20'000});
@@ -163,6 +191,15 @@ TEST_F(ChangeOfManager, DelaysADeletionAfterTheVotersHadNoQuorum) {
   gateway_.get_process().pause();
   cluster_.advance_time(1s);
   for (SimulatedServer* voter : voters) voter->start();
+  expect_refused_deletion();
+}
+
+TEST_F(ChangeOfManager, DelaysADeletionAfterAllVotersHaveRestartedAtOnce) {
+  for (SimulatedServer* voter : list_voters_without_replica()) voter->crash();
+  cluster_.advance_time(1min);
+  cluster_.run_task(gateway_.get_open_volume("db", kDefaultVolumeName)).value()->add_connection();
+  gateway_.get_process().pause();
+  for (SimulatedServer& server : cluster_.get_servers()) restart_server(server);
   expect_refused_deletion();
 }
 
@@ -286,6 +323,26 @@ TEST_F(ChangeInThreeRacks, NeedsEveryRackForARevocationAndWarnsOtherwise) {
   follower_->start();
   cluster_.advance_time(5s);
   EXPECT_THAT(cluster_.run_task(admin_.revoke_credential("db", "old")), has_error(StatusCode::kNotFound, "old"));
+}
+
+TEST_F(ChangeInThreeRacks, WarnsHttpClients) {
+  const rpc::ClusterSecret secret("secret");
+  const auto get_warning = [&](const std::string& method, const std::string& path, const std::string& body = "") {
+    const std::string token = admin::derive_token(secret.get_primary_key(), admin::Role::kAdministrator);
+    admin::HttpResponse response = cluster_.run_task(
+        admin::handle_http_request(admin_, secret, {method, "/api/v1/pools/db" + path, "Bearer " + token, body}));
+    EXPECT_LT(response.status_code, 300) << response.body;
+    return response.headers.try_emplace("Fedpool-Warning", "absent").first->second;
+  };
+  EXPECT_EQ(get_warning("PUT", "/volumes/first", R"({"size_bytes": 4096})"), "absent");
+  follower_->crash();
+  const auto is_warning = testing::HasSubstr("only 2 of 3 racks");
+  EXPECT_THAT(get_warning("PUT", "/volumes/second", R"({"size_bytes": 4096})"), is_warning);
+  EXPECT_THAT(get_warning("PATCH", "/volumes/second", R"({"size_bytes": 8192})"), is_warning);
+  EXPECT_THAT(get_warning("DELETE", "/volumes/second"), is_warning);
+  EXPECT_THAT(get_warning("PUT", "/credentials/new"), is_warning);
+  EXPECT_THAT(get_warning("PATCH", "", R"({"iops": 50})"), is_warning);
+  EXPECT_THAT(get_warning("DELETE", ""), is_warning);
 }
 
 TEST(PoolCreation, WaitsForASecondVoterBeyondSeveralFailureDetections) {

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/disk_evidence.h"
+#include "replication/epoch.h"
 #include "replication/replication.pb.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
@@ -25,9 +26,47 @@ class DiskCopyTest : public testing::Test {
   void SetUp() override {
     ASSERT_OK(write_value(1));
     cluster_.advance_time(20s);
-    const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
-    for (const auto& replica : config.replicas()) replicas_.push_back(&cluster_.get_server(replica.server().name()));
-    for (const auto& standby : config.standbys()) standby_ = &cluster_.get_server(standby.server().name());
+    config_ = cluster_.get_pool_layout(pool_id_).shards(0);
+    for (const auto& replica : config_.replicas()) replicas_.push_back(&cluster_.get_server(replica.server().name()));
+    for (const auto& standby : config_.standbys()) standby_ = &cluster_.get_server(standby.server().name());
+  }
+
+  // As another gateway that knows of no resumption. One of version 0.4.0 omits the field.
+  Result<proto::FenceRequest::Response> send_fence(const proto::ShardMember& member, uint64_t epoch,
+                                                   bool has_resumptions) {
+    proto::FenceRequest request;
+    request.set_grant_id(member.grant_id());
+    *request.mutable_config() = config_;
+    request.set_volume_id(1);
+    request.set_epoch(epoch);
+    request.set_owner_id(1);
+    if (has_resumptions) request.mutable_resumptions();
+    return cluster_.run_task(cluster_.get_admin_endpoint().call(member.server().address(), request));
+  }
+
+  void confirm_first_replica_without_links() {
+    cluster_.get_network().partition({&replicas_[0]->get_process()}, {&replicas_[1]->get_process()});
+    reboot_server(*replicas_[0]);
+    ASSERT_TRUE(cluster_.wait_until([&] { return replicas_[0]->is_serving(); }, 5s));
+    ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  }
+
+  // Whether the first two replicas grant the same epoch to a gateway of version 0.4.0.
+  bool can_old_gateway_fence() {
+    uint64_t epoch = replication::get_base_epoch(config_.number());
+    for (int attempt_count = 0; attempt_count < 30; ++attempt_count) {
+      cluster_.advance_time(1s);
+      const uint64_t proposed_epoch = epoch + 1;
+      int grant_count = 0;
+      for (const int index : {0, 1}) {
+        const auto response = send_fence(config_.replicas(index), proposed_epoch, false);
+        if (!response.ok()) continue;
+        epoch = std::max(epoch, response->epoch());
+        grant_count += response->is_granted() ? 1 : 0;
+      }
+      if (grant_count == 2) return true;
+    }
+    return false;
   }
 
   Status write_value(uint8_t value) { return cluster_.write_block(pool_id_, 0, make_block(value)); }
@@ -78,6 +117,13 @@ class DiskCopyTest : public testing::Test {
     start_server(server);
   }
 
+  // Restarts the process on the same host, and waits until the shard's config names it.
+  void restart_on_storage(SimulatedServer& server, uint32_t storage_checksum) {
+    server.get_options().storage_checksum = storage_checksum;
+    restart_at_path(server, "");
+    ASSERT_TRUE(wait_for_convergence());
+  }
+
   // Starts a new server with the name and rack of `absent`.
   void start_namesake(SimulatedServer& absent, SimulatedServer& contact) {
     server::ServerOptions options = absent.get_options();
@@ -114,6 +160,7 @@ class DiskCopyTest : public testing::Test {
 
   LoadedCluster cluster_;
   PoolId pool_id_;
+  proto::ShardConfig config_;
   std::vector<SimulatedServer*> replicas_;
   SimulatedServer* standby_ = nullptr;
   std::optional<SimulatedServer> clone_;
@@ -214,6 +261,16 @@ TEST_F(TwoCopies, CopyThatTakesTheAddressOnAnotherHostDoesNotResume) {
   EXPECT_FALSE(write_value(2).ok());
 }
 
+TEST_F(TwoCopies, CopyOnOtherStorageOfAnIdenticalHostDoesNotResume) {
+  restart_on_storage(*replicas_[0], 1);
+  stop_voters_outside_the_shard(3);
+  replicas_[0]->get_options().storage_checksum = 2;
+  switch_host(*replicas_[0]);
+  cluster_.advance_time(20s);
+  standby_->crash();
+  EXPECT_FALSE(write_value(2).ok());
+}
+
 TEST_F(TwoCopies, RebootedReplicaResumesWithoutAnyRequest) {
   stop_voters_outside_the_shard(3);
   reboot_server(*replicas_[0]);
@@ -255,7 +312,6 @@ class ResumedCopy : public TwoCopies, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     TwoCopies::SetUp();
-    config_ = cluster_.get_pool_layout(pool_id_).shards(0);
     stop_voters_outside_the_shard(3);
     switch_host(*replicas_[0]);
     if (GetParam()) ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
@@ -263,21 +319,6 @@ class ResumedCopy : public TwoCopies, public testing::WithParamInterface<bool> {
     write_to_replicas_only(2);
     replicas_[1]->crash();
   }
-
-  // As another gateway that knows of no resumption. One of version 0.4.0 omits the field.
-  Result<proto::FenceRequest::Response> send_fence(const proto::ShardMember& member, uint64_t epoch,
-                                                   bool has_resumptions) {
-    proto::FenceRequest request;
-    request.set_grant_id(member.grant_id());
-    *request.mutable_config() = config_;
-    request.set_volume_id(1);
-    request.set_epoch(epoch);
-    request.set_owner_id(1);
-    if (has_resumptions) request.mutable_resumptions();
-    return cluster_.run_task(cluster_.get_admin_endpoint().call(member.server().address(), request));
-  }
-
-  proto::ShardConfig config_;
 };
 
 INSTANTIATE_TEST_SUITE_P(Confirmation, ResumedCopy, testing::Bool());
@@ -374,6 +415,60 @@ TEST_F(ThreeCopies, NamesakesOfASilentMajorityPermitNoUnforcedDeletion) {
   cluster_.advance_time(1min);
   EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)),
               has_error(absl::StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
+}
+
+TEST_F(ThreeCopies, NamesakesOfAllReplicasPermitNoUnforcedPoolDeletion) {
+  cluster_.get_network().isolate({&replicas_[0]->get_process(), &replicas_[1]->get_process()});
+  for (const size_t index : {0, 1}) start_namesake(*replicas_[index], *standby_);
+  cluster_.advance_time(1min);
+  cluster_.get_network().isolate({&replicas_[2]->get_process()});
+  start_namesake(*replicas_[2], *standby_);
+  cluster_.advance_time(1min);
+  EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_pool("db")),
+              has_error(absl::StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
+}
+
+TEST_F(ThreeCopies, CopyOnOtherStorageOfAnIdenticalHostWaitsForTheOtherReplicas) {
+  restart_on_storage(*replicas_[0], 1);
+  replicas_[1]->crash();
+  replicas_[0]->get_options().storage_checksum = 2;
+  switch_host(*replicas_[0]);
+  cluster_.advance_time(10s);
+  restart_at_path(*replicas_[0], "");
+  EXPECT_FALSE(write_value(2).ok());
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("on other storage")));
+  start_server(*replicas_[1]);
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_OK(write_value(3));
+}
+
+TEST_F(ThreeCopies, ConfirmationEndsTheWaitOfStorageWithANewIdentity) {
+  restart_on_storage(*replicas_[0], 1);
+  replicas_[1]->crash();
+  replicas_[0]->get_options().storage_checksum = 2;
+  reboot_server(*replicas_[0]);
+  cluster_.advance_time(10s);
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  EXPECT_OK(write_value(2));
+}
+
+TEST_F(ThreeCopies, RebootAfterAMoveWithinTheHostIsNoCopy) {
+  restart_on_storage(*replicas_[0], 1);
+  restart_on_storage(*replicas_[0], 2);
+  replicas_[1]->crash();
+  reboot_server(*replicas_[0]);
+  EXPECT_OK(write_value(2));
+}
+
+TEST_F(ThreeCopies, AllServersMoveToOtherStorageInOneReboot) {
+  for (SimulatedServer& server : cluster_.get_servers()) restart_on_storage(server, 1);
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    server.crash(CrashKind::kPowerLoss);
+    server.get_options().storage_checksum = 2;
+  }
+  for (SimulatedServer& server : cluster_.get_servers()) server.start();
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_EQ(read_value(), 1);
 }
 
 TEST_F(ThreeCopies, DetectsACloneThatIsAdmittedAtOnce) {
@@ -527,10 +622,35 @@ TEST_F(ThreeServers, ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk) {
 
 TEST_F(ThreeServers, ConfirmedReplicaServesWithoutALinkToAPeer) {
   replicas_[2]->crash();
-  cluster_.get_network().partition({&replicas_[0]->get_process()}, {&replicas_[1]->get_process()});
-  reboot_server(*replicas_[0]);
-  ASSERT_TRUE(cluster_.wait_until([&] { return replicas_[0]->is_serving(); }, 5s));
-  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(ThreeServers, KnownIssueOldGatewayNeedsALinkBetweenTheReplicas) {
+  replicas_[2]->crash();
+  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_old_gateway_fence()), "can_old_gateway_fence");
+}
+
+TEST_F(ThreeServers, ConfirmedReplicaServesNoOldGatewayTogetherWithASupersededDisk) {
+  replicas_[2]->crash();
+  // The first replica records that a copy of the second has resumed.
+  proto::ExchangeConfigRequest request;
+  request.set_grant_id(config_.replicas(0).grant_id());
+  *request.mutable_config() = config_;
+  proto::Resumptions::Entry& entry = *request.mutable_resumptions()->add_entries();
+  entry.set_grant_id(config_.replicas(1).grant_id());
+  entry.set_epoch(replication::get_next_generation(replication::get_base_epoch(config_.number())));
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin_endpoint().call(config_.replicas(0).server().address(), request)));
+  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
+  EXPECT_FALSE(can_old_gateway_fence());
+}
+
+TEST_F(TwoCopies, KnownIssueOldGatewayNeedsALinkBetweenTheReplicas) {
+  stop_voters_outside_the_shard(3);
+  standby_->crash();
+  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_old_gateway_fence()), "can_old_gateway_fence");
   EXPECT_EQ(read_value(), 1);
 }
 

@@ -390,6 +390,19 @@ TEST_F(AbortedWrite, PendingWriteIsNotReadBeforeItSurvivesTheRemovalOfAMajority)
   EXPECT_TRUE(std::ranges::equal(*simulation.run_task(writer.volume.read(0, expected.size())), expected));
 }
 
+TEST_F(AbortedWrite, KnownIssuePendingWriteIsReadAfterAConfigChange) {
+  create_shard(3, 0);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  cut_links(writer, {0});
+  servers[0].process.pause();
+  start_write(writer, kBlock, 2);
+  simulation.advance_time(1s);
+  commit_config(replication::renew_config(config));
+  simulation.advance_time(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(writer, kBlock), 1), "Which is: 2");
+}
+
 TEST_F(AbortedWrite, PendingWriteStaysVisibleOnceItWasRead) {
   create_shard(4, 0);
   Gateway& writer = add_gateway();
@@ -425,6 +438,66 @@ TEST_F(AbortedWrite, SealWithoutItsListDoesNotRollBackADeferredWrite) {
   ASSERT_OK(simulation.run_task(reader.endpoint->call(config.replicas(1).server().address(), request, 1s)));
   for (const size_t index : {2, 3}) stop_server(index);
   EXPECT_THAT(read_block(reader, kBlock), testing::AnyOf(2, kFailedRead));
+}
+
+TEST_F(AbortedWrite, SealOfALongTailHidesNoAcknowledgedWriteFromTheDeposedOwner) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  const simulation::PartitionId write_partition = cut_links(writer, {1});
+  commit_value(writer, 1);
+  // A new block that fits only on server 0 holds back the watermark.
+  const Buffer filler_data = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 7));
+  for (const size_t index : {1, 2, 3}) {
+    store::BlockWrite filler{{GrantId{}, volume_id}, {0, 1}, {1, 1}, filler_data, compute_block_checksums(filler_data)};
+    while (simulation.run_task(servers[index].instance->store->write_blocks(filler)).ok())
+      filler.blocks = {filler.blocks.end, filler.blocks.end + 1};
+  }
+  start_write(writer, 3, 5);
+  simulation.advance_time(5ms);
+  ASSERT_OK(write_blocks(writer, kBlock, 2));
+  simulation.get_network().reset_connections(writer.process);
+  simulation.get_network().heal(write_partition);
+  simulation.advance_time(1s);
+  ASSERT_EQ(read_block(writer, kProbeBlock), 1);
+  const uint64_t epoch = servers[0].instance->store->get_watermark({servers[0].grant_id, volume_id}).epoch;
+  for (const size_t index : {1, 2}) {
+    for (uint64_t block = 2; block < 600; block += 2) {
+      ASSERT_OK(simulation.run_task(servers[index].instance->store->write_blocks(
+          {{servers[index].grant_id, volume_id}, {block, block + 1}, {epoch, 100 + block}})));
+    }
+  }
+
+  // Server 1 answers the writer's read before the takeover.
+  cut_links(writer, {2, 3});
+  const simulation::PartitionId read_partition = cut_links(writer, {0});
+  std::optional<int> value;
+  writer.tasks.spawn([&]() -> Task<> {
+    const Result<Buffer> data = co_await writer.volume.read(kBlock * kBlockBytes, kBlockBytes);
+    value = data.ok() ? *data->data() : kFailedRead;
+  });
+  simulation.advance_time(50ms);
+  cut_links(writer, {1});
+  simulation.get_network().reset_connections(servers[2].process);
+  simulation.get_network().reset_connections(servers[3].process);
+  writer.process.pause();
+  Gateway& owner = add_gateway();
+  cut_links(owner, {0});
+  ASSERT_EQ(read_block(owner, kBlock), 2);
+
+  // Server 0 receives the seal without a fence, as in a synchronization, and then answers the read.
+  proto::SealRequest request;
+  request.set_grant_id(to_number(servers[0].grant_id));
+  request.set_volume_id(to_number(volume_id));
+  request.set_epoch(epoch);
+  ASSERT_TRUE(request.mutable_commit_state()->ParseFromString(
+      servers[1].instance->store->list_metadata("replication/seals/").at(0).second));
+  ASSERT_OK(simulation.run_task(add_gateway().endpoint->call(config.replicas(0).server().address(), request, 1s)));
+  simulation.get_network().heal(read_partition);
+  simulation.advance_time(3s);
+  writer.process.resume();
+  ASSERT_TRUE(simulation.wait_until([&] { return value.has_value(); }, 60s));
+  EXPECT_THAT(*value, testing::AnyOf(2, kFailedRead));
 }
 
 using KnownIssue = AbortedWrite;
@@ -479,6 +552,25 @@ TEST_P(DeposedWriter, SendsItsWriteAgainUnlessTheOtherGatewayHasWrittenTheBlock)
   ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
   EXPECT_EQ(writer.started_write_status->ok(), !GetParam());
   EXPECT_EQ(read_block(other, 0), GetParam() ? 3 : 2);
+}
+
+class PartlyStoredWrite : public ShardFixture, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Holder, PartlyStoredWrite, testing::Range<size_t>(0, 4));
+
+TEST_P(PartlyStoredWrite, SucceedsAfterTheSettlementOfAReaderThatReachesEveryMember) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  ASSERT_OK(write_blocks(writer, 0, 1));
+  std::vector<size_t> other_indices{0, 1, 2, 3};
+  std::erase(other_indices, GetParam());
+  const simulation::PartitionId partition = cut_links(writer, other_indices);
+  start_write(writer, 0, 2);
+  simulation.advance_time(200ms);
+  ASSERT_THAT(read_block(add_gateway(), 0), testing::AnyOf(1, 2));
+  simulation.get_network().heal(partition);
+  ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
+  EXPECT_OK(*writer.started_write_status);
+  EXPECT_EQ(read_block(writer, 0), 2);
 }
 
 using KnownIssueOfDeposedWriter = ShardFixture;

@@ -147,6 +147,13 @@ class RebootInHandOver : public testing::Test {
     ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
     cluster.advance_time(20s);
     ASSERT_EQ(list_voters(cluster, pool_id).size(), 6);
+    // An election would delay the hand-over until a repair starts.
+    const std::array members{&rebooted, &peer, &standby};
+    for (int attempt = 0; std::ranges::count(members, cluster.find_manager(pool_id)) > 0; ++attempt) {
+      ASSERT_LT(attempt, 20);
+      reboot_server(*cluster.find_manager(pool_id));
+      cluster.advance_time(2min);
+    }
   }
 
   proto::ShardConfig get_config() { return cluster.get_pool_layout(pool_id).shards(0); }

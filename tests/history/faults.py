@@ -270,7 +270,7 @@ class Faults:
     @contextmanager
     def fail_rack_after_hiding_writes(self) -> Iterator[Impact]:
         with self.hide_unacknowledged_writes(), self._isolate_servers(self._draw_racks(1)) as impact:
-            yield impact
+            yield Impact(impact.servers, is_exact=False)
 
     # Combinations.
 

@@ -43,10 +43,11 @@ class FenceRound {
     const auto is_decided = [&] { return ownership_.has_ended() || has_quorum() || !route_.is_majority(~taken_); };
     co_await calls.wait_until(is_decided, start_time + options_.timeout);
     // A member with a stalled disk answers pings but no fence, so a pending one does not count toward a majority.
-    if (!is_decided() && route_.needs_overloaded_member(options_.timeout, calls.get_pending())) {
-      co_await calls.wait_until([&] { return is_decided() || (calls.get_pending() & route_.find_overloaded()).none(); },
-                                start_time + call_timeout_);
-    }
+    const auto needs_no_overloaded_member = [&] {
+      return is_decided() || (calls.get_pending() & route_.find_overloaded()).none() ||
+             !route_.needs_overloaded_member(options_.timeout, calls.get_pending());
+    };
+    co_await calls.wait_until(needs_no_overloaded_member, start_time + call_timeout_);
     if (has_quorum()) {
       // With an answer from every member, no seal is necessary.
       const Duration delay =

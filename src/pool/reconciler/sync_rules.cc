@@ -59,6 +59,12 @@ bool may_original_serve(const ShardEditor& editor, const proto::ShardMember& mem
                                                              uninformed);
 }
 
+// A manager of version 0.4.0 admits a server without these.
+bool lacks_identifiers(const proto::ServerRef& recorded, const proto::ServerRef& reported) {
+  return (recorded.host_id() == 0 && reported.host_id() != 0) ||
+         (recorded.disk_copy_id() == 0 && reported.disk_copy_id() != 0);
+}
+
 // Returns the first member whose server has a new incarnation or ServerRef, holds all its grants of the shard, and can
 // be suspended or admitted now.
 const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
@@ -68,7 +74,8 @@ const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
   for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
     for (const proto::ShardMember& member : *members) {
       const health::PeerState& peer = observations.members.at(get_server_id(member.server())).peer;
-      if (to_number(peer.incarnation) == member.incarnation() && is_same_ref(peer.server, member.server())) {
+      if (to_number(peer.incarnation) == member.incarnation() && is_same_ref(peer.server, member.server()) &&
+          !lacks_identifiers(member.server(), peer.server)) {
         continue;
       }
       const bool lacks_grant = std::any_of(records.begin(), records.end(), [&](const proto::GrantRecord& record) {

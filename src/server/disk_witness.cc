@@ -133,15 +133,16 @@ bool DiskWitness::is_latest_on_host(const proto::DiskHistory& history) const {
   return latest_on_host == 0 || is_incarnation_continued(history, latest_on_host);
 }
 
-// A new copy takes the identifier of the disk that last ran on its host, whose memory vouches only for one of them.
+// Copies on one host share an identifier, because its memory vouches only for the one that ran last.
 void DiskWitness::update_disk_copy_id(uint32_t storage_checksum) {
-  const bool has_new_storage = storage_checksum != 0 && storage_checksum != history_.storage_checksum();
-  if (has_new_storage) history_.set_storage_checksum(storage_checksum);
-  if (has_new_storage || history_.disk_copy_id() == 0) {
-    const uint64_t mirrored_id = server_memory_ ? (*server_memory_)[kDiskCopyIndex] : 0;
-    history_.set_disk_copy_id(mirrored_id != 0 ? mirrored_id : storage_checksum);
+  if (storage_checksum != 0 && storage_checksum != history_.storage_checksum()) {
+    history_.set_storage_checksum(storage_checksum);
+    history_.set_disk_copy_id(storage_checksum);
   }
-  if (server_memory_) (*server_memory_)[kDiskCopyIndex] = history_.disk_copy_id();
+  if (!server_memory_) return;
+  uint64_t& mirrored_id = (*server_memory_)[kDiskCopyIndex];
+  if (mirrored_id == 0) mirrored_id = history_.disk_copy_id();
+  history_.set_disk_copy_id(mirrored_id);
 }
 
 void DiskWitness::update_evidence() {

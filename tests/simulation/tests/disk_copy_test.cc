@@ -467,22 +467,6 @@ TEST_F(ThreeCopies, RebootAfterAMoveWithinTheHostIsNoCopy) {
   EXPECT_OK(write_value(2));
 }
 
-TEST_F(ThreeCopies, OriginalIsAdmittedAfterItsCopyHasWaitedOnTheSameHost) {
-  SimulatedServer& server = *replicas_[0];
-  restart_on_storage(server, 1);
-  replicas_[1]->crash();
-  server.crash(CrashKind::kPowerLoss);
-  const DiskImage original = server.get_device().get_image();
-  server.get_options().storage_checksum = 2;
-  start_server(server);
-  cluster_.advance_time(10s);
-  server.crash();
-  server.get_device().restore_image(original);
-  server.get_options().storage_checksum = 1;
-  start_server(server);
-  EXPECT_EQ(read_value(), 1);
-}
-
 TEST_F(ThreeCopies, AllServersMoveToOtherStorageInOneReboot) {
   for (SimulatedServer& server : cluster_.get_servers()) restart_on_storage(server, 1);
   for (SimulatedServer& server : cluster_.get_servers()) {

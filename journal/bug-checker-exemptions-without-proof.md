@@ -43,3 +43,30 @@ copies. A disk that has not recovered now counts toward that limit.
 
 Seeds still fail in three documented limits, because the checker gets no new exemption: a replica at a new address that may be
 a clone, the removal of both majorities in `copies` racks, and an erased voter that is half of one list during a change of the voters.
+
+## Outcome of each item of the audit
+
+| Item | Outcome |
+|---|---|
+| KT3, KT5, KT15: void and late failed writes | The exemptions are removed. |
+| KT4: damaged disks; KT9: avoided scenarios | Narrowed as above |
+| KT6: erased reads | Narrowed, and **still without a proof**. The write was never acknowledged, the old image lacks it, and the reboot is in that downtime; or every holder is destroyed. The history up to the loss is checked in full, and a value that has vanished may not return. |
+| KT8: the state check | A failed query is excused only if no replica of the directory is reachable either. A shard without blocks excuses `unavailable` only if it need not serve reads. The check still starts 60 s into an outage. |
+| KT13: overcommit | [One exemption is removed](bug-overcommit-check-exemptions.md). Standbys are still not counted; `StandbyData.KnownIssue*` shows the consequence. |
+| KT14: failed reads of an intact disk | Such a disk no longer counts as damaged, so the fault also overlaps real damage and hits pools with one copy. |
+| KT16: availability on real processes | Three more faults require writes and a standby's vote, and no read probe is resent. Two faults require only the reads of a majority. |
+| KT18: planted bugs | Not examined again, for lack of time |
+| KT20, KT21: scenario limits | [Restored in simulated time](bug-scenario-limits-relaxed.md). CI still checks no times of three scenarios; there was no time for that. |
+| KT23: benchmarks | One run with 15 GB, of the test build on a loaded machine: `silent_rack_after_attachment` had 15 ms against a limit of 100. **`catch_up` missed,** with 70 µs against 50. |
+| KT24: skips | `make test` builds both releases for the upgrade tests. A missing release or privilege still skips tests instead of failing them. |
+
+**Withdrawn:** requiring a standby's vote in `fail_rack_after_hiding_writes`. With two copies on three racks (seed 2), reads
+failed when a second rack was cut off just as the first returned. One of two copies is no majority. The exact cause was not established.
+
+## Failures among 40,000 seeds at c036f16
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 700033343, 700037327 | A replica rebooted at a new address beside an absent one. | The known limit of a possible clone |
+| 700027412 | A rebooted replica and the absent servers were a majority of one list in a change of the voters. The checker judges the union of both lists. | As `Resumption.KnownIssueRebootInAChangeOfTheVotersBlocksReads` |
+| 700007363 | After a power loss, the recovery crossed four paths that drop large packets, one after another. Detecting each takes about 8 s, so a read failed. | Open, without a test or an attempt |

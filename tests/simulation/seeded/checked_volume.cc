@@ -245,7 +245,7 @@ void CheckedVolume::split_history_by_block() {
 }
 
 // A write that was read but never acknowledged may vanish when every disk that holds it is destroyed, or one is rolled
-// back across a reboot. docs/internals/failed-writes.md proves both cases. Requires operations of one block each.
+// back across a reboot. Both are known issues in README.md. Requires operations of one block each.
 void CheckedVolume::forget_rolled_back_reads(const Rollback& rollback) {
   if (!rollback.is_destruction && !rollback.server->has_rebooted_in_downtime(rollback.time)) return;
   const auto is_destroyed = [&](const auto& holder) {

@@ -12,3 +12,5 @@
   the writer's 44 probes. **Cost:** one round trip per TCP writer and attachment.
 - **Tests:** `SecondConnection.ReadsNoLateWriteOfOneThatClosedBeforeItStarted`,
   `tests/reproductions/killed_tls_client_late_write.py`.
+
+At 00f993f, on an overloaded host, the script saw 1 of 32 blocks change in its fifth round. That is not diagnosed.

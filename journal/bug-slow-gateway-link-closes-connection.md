@@ -10,3 +10,5 @@
 - **Left:** a connection still closes if a holder answers later, or a second settlement stores the block
   (`KnownIssueOfDeposedWriter.SecondSettlementOfAReaderClosesTheConnection`).
 - **Tests:** `PartlyStoredWrite.*`, `tests/reproductions/slow_gateway_link_closes_connection.py` and `server_pause_closes_writer.py`.
+
+At 00f993f, the script failed once on an overloaded host. That is not diagnosed.

@@ -8,7 +8,7 @@
   limit and its links never close, so real processes may differ.
 - **What failed:** sampling handshakes and late heartbeats, and reporting to one voter at a time. That raised the estimated round trip
   from 84 to 224 ms and cut the reports to a third, but no manager was elected in 400 s. With three cores, that build took 21 s.
-- **Not tried:** at most one outstanding heartbeat per peer from `handle_contact()`.
+- **Second failed attempt** (061fc0dd): no echo of heartbeats, and a backoff of the reports. Nothing recovered in 180 s.
 - **Test:** none, because the run takes several minutes.
 
 Two other collapses were tried again:

@@ -85,6 +85,8 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A failed write replaced an acknowledged one after restarts](bug-failed-write-returns-after-restart.md)
 - [A failed write returned although an absent member had the previous contents](bug-failed-write-returns-with-two-copies.md)
 - [A source with read errors slowed a drain twentyfold](bug-failing-source-blocks-repair.md)
+- [A fence waited for a congested link that no majority needed](bug-fence-waits-for-unneeded-slow-link.md)
+- [A disk on new storage needs `server confirm` twice (open)](bug-first-confirmation-ends-no-wait.md)
 - [A gateway's search of a large fleet outlasts its requests](bug-fleet-search-too-slow.md)
 - [A server overwrote foreign data on a device that once had a store](bug-foreign-data-over-old-store.md)
 - [Former replicas vouched for an outdated layout](bug-former-majority-serves-stale-layout.md)
@@ -129,6 +131,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A client got the earlier size from a voter that had just been cut off](bug-isolated-voter-serves-stale-layout.md)
 - [A killed TLS client's write took effect after later reads](bug-killed-tls-client-late-write.md)
 - [The writes of a killed TLS client went on and replaced acknowledged ones](bug-killed-tls-client-stale-write.md)
+- [A large rack hides a removed server from a rebuild (open)](bug-large-rack-hides-removed-server.md)
 - [The 10 s after NBD_CMD_DISC restarted when a waiting connection began](bug-late-write-after-disconnect.md)
 - [The latency alert fired for large requests](bug-latency-alert-fires-for-large-requests.md)
 - [A failed long trim zeroed its blocks in read-only mode](bug-long-trim-in-read-only-mode.md)
@@ -172,6 +175,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A backup of a confirmed voter forked its group](bug-old-voter-forks-group.md)
 - [A pool with one copy doubled the write latency of other pools](bug-one-copy-neighbor-delays-other-pools.md)
 - [A pool with one copy missed the IOPS that it was granted](bug-one-copy-pool-misses-iops.md)
+- [A disk counts as a clone after its copy has run on its host (open)](bug-original-disk-inherits-copy-identity.md)
 - [An outdated directory entry made a rebuild report a loss](bug-outdated-directory-reports-loss.md)
 - [A rebuild served earlier data if exactly half of an outdated roster was removed](bug-outdated-roster-with-half-removed.md)
 - [The overcommit check excused a restart with less index memory](bug-overcommit-check-exemptions.md)
@@ -190,6 +194,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [With many small pools, one failure filled the metadata maps](bug-pools-fill-metadata.md)
 - [A failed write above a corrupt block released its only intact copy](bug-prior-version-marked-lost.md)
 - [Waiting small writes exceeded the memory limit](bug-queued-writes-exceed-memory-limit.md)
+- [A change of rack hides lost writes from a rebuild (open)](bug-rack-change-hides-lost-writes.md)
 - [A rack's drain skips a silent namesake](bug-rack-drain-skips-namesake.md)
 - [A rack's drain skips a silent server](bug-rack-drain-skips-silent-server.md)
 - [One crash during a move blocked writes and the repair for good](bug-rack-loss-deadlocks-move.md)
@@ -243,9 +248,12 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A renamed rack leaves a server that is down for ever](bug-renamed-rack-reports-down-server.md)
 - [A repair from removed servers showed as 100% copied](bug-repair-from-removed-servers-shows-complete.md)
 - [Another owner's fence admitted the original of a copied disk](bug-repeated-epoch-admits-original-disk.md)
+- [A replaced disk hides lost writes from a rebuild (open)](bug-replaced-disk-hides-lost-writes.md)
 - [IOPS that were raised in a full cluster were never met](bug-replan-strands-raised-iops.md)
 - [After a restart, one lost block stopped the salvage of others](bug-restart-forgets-recoverable-blocks.md)
 - [A server cannot restart once the names of its join hosts are deleted](bug-restart-needs-retired-join-names.md)
+- [Removed servers served overwritten data after a restart](bug-restarted-removed-servers-serve-old-data.md)
+- [A backup from before a move within the host counts as a clone (open)](bug-restore-after-move-changes-identity.md)
 - [Retained IOPS blocked a capacity raise that fitted](bug-retained-iops-block-raised-capacity.md)
 - [Retained versions of committed writes stalled a repair](bug-retained-versions-stall-repair.md)
 - [One change of a target is applied twice](bug-retried-pool-set-applies-twice.md)
@@ -284,12 +292,14 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [A dead standby adds a seal every minute](bug-silent-standby-grows-seals.md)
 - [A silent standby lost its vote without a successor](bug-silent-standby-loses-vote.md)
 - [A link outage of 20 s closed a TLS connection if a server restarted](bug-silent-tls-client-closed-in-restart.md)
+- [Simulated reads are not linearizable (open)](bug-simulated-reads-not-linearizable.md)
 - [SLO evidence omits failed managers, long outages and stopped gateways](bug-slo-evidence-gaps.md)
 - [`pool slo` ignored requests that their client abandoned](bug-slo-ignores-abandoned-requests.md)
 - [`pool slo` ignored failed block status requests](bug-slo-ignores-failed-block-status.md)
 - [`pool slo` counted misses after a stopped gateway's volume was served again](bug-slo-misses-after-gateway-restart.md)
 - [A bad sector with slow errors blocked a drain](bug-slow-bad-sector-blocks-drain.md)
 - [A slow disk's backlog failed the requests of an idle pool](bug-slow-disk-backlog-fails-requests.md)
+- [A slow downlink fails a backup (open)](bug-slow-downlink-fails-backup.md)
 - [A reader closed the connection of a writer on a slow link](bug-slow-gateway-link-closes-connection.md)
 - [An overload failed requests with every server up](bug-slow-link-amplifies-writes.md)
 - [More than one object per 64 KiB fills the block index (open)](bug-small-objects-fill-index.md)
@@ -313,6 +323,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Two lost disks of one server counted as two racks](bug-successive-disks-count-as-two-racks.md)
 - [A survivor forgot a convergence, and the pool needed an operator](bug-survivor-forgets-convergence.md)
 - [The survivor of a removed majority returns a failed write](bug-survivor-misses-seal.md)
+- [Returned replicas are no source if another replica has survived (open)](bug-survivor-rejects-returned-sources.md)
 - [A takeover from a paused gateway took 1 s per shard](bug-takeover-timeout-per-shard.md)
 - [Tenant data passed for a foreign signature](bug-tenant-signature-refuses-disk.md)
 - [Without a voter quorum, one restart made a majority unreadable](bug-three-absent-voters-block-reads.md)
@@ -332,7 +343,7 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [Small trims of unwritten ranges stored tombstones](bug-trim-of-unwritten-range.md)
 - [Small trims ran one at a time](bug-trims-run-serially.md)
 - [Two damaged disks at once can lose a commit](bug-two-damaged-disks.md)
-- [Two rebooted copies wait for absent voters (open)](bug-two-rebooted-copies-wait-for-voters.md)
+- [Two rebooted copies waited for absent voters](bug-two-rebooted-copies-wait-for-voters.md)
 - [After a power loss during a discard, a pool was unreadable for minutes](bug-unacknowledged-trims-delay-recovery.md)
 - [A small unaligned write could not replace a lost block](bug-unaligned-overwrite-of-lost-block.md)
 - [An unaligned write of a closed connection took effect after later reads](bug-unaligned-write-after-reconnect.md)
@@ -343,7 +354,10 @@ One entry per bug: its finder, symptom, cause, fix and test. The [README](../REA
 - [One pool's unmet target refuses every maintenance](bug-unmet-target-refuses-maintenance.md)
 - [One unreadable superblock copy kept a server from starting](bug-unreadable-superblock-refused.md)
 - [Two unreadable superblocks stopped a move for good](bug-unreadable-superblocks-stop-move.md)
+- [The removal of an unrelated server makes a recovery wait for `pool accept-loss` (open)](bug-unrelated-removal-blocks-recovery.md)
 - [An unacknowledged trim in the tail stopped its shard](bug-unsettled-trim-blocks-shard.md)
+- [An upgrade hides earlier removals from a rebuild (open)](bug-upgrade-forgets-removals.md)
+- [After a rolling upgrade, a disk copy passed for a reboot](bug-upgrade-omits-storage-identity.md)
 - [An upgrade refused intact disks of 0.3.0](bug-upgrade-refuses-full-disk.md)
 - [An upgraded survivor never served under a manager of 0.3.0](bug-upgraded-survivor-never-recovers.md)
 - [`volume create` dropped a standby and a voter without a replacement](bug-volume-creation-drops-standby-vote.md)

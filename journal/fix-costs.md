@@ -42,3 +42,15 @@ and -14% for sequential reads.
 Three runs each at a8b9d14 had a contended host, on which both versions reached a fifth of the random rates above. The medians changed by -16% for
 random writes, +3% for random reads, +11% in IOPS at depth 1, +7% for sequential writes and +25% for sequential reads. All ranges
 overlap, so this does not show what [those fixes](bug-slow-link-amplifies-writes.md) cost.
+
+## With all fixes
+
+Three runs each at 00f993f:
+
+| Job | 0.4.0 | With the fixes | Change |
+|---|---|---|---|
+| Random 4 KiB writes, kIOPS | 154 (144-162) | 122 (113-124) | -21% |
+| Random 4 KiB reads, kIOPS | 228 (223-272) | 214 (191-230) | -6% |
+| 4 KiB writes at depth 1, IOPS | 6,624 (6,484-7,420) | 6,424 (6,406-6,616) | -3% |
+| Sequential writes, MiB/s | 1,576 (1,535-1,673) | 1,405 (1,235-1,706) | -11% |
+| Sequential reads, MiB/s | 3,598 (3,448-3,732) | 3,138 (2,944-3,429) | -13% |

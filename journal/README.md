@@ -1,7 +1,15 @@
 # Journal
 
 One entry per design decision: the problem, the options with their numbers, what failed, and the choice. Current figures
-are in [docs/](../docs). [bugs.md](bugs.md) lists the entries on single bugs.
+are in [docs/](../docs). [bugs/](bugs/README.md) has the entries on single bugs, by mechanism.
+
+Read these first:
+
+1. [data-path](data-path.md): why a gateway orders the I/O, and no election lies on its path.
+2. [market](market.md) and [pool-manager](pool-manager.md): how pools buy their share and repair themselves.
+3. [store-layout](store-layout.md) and [shaper](shaper.md): what a request costs a disk, and how a server keeps each pool's latency.
+4. [holders](holders.md) and [disk-evidence](disk-evidence.md): when a replica that may have lost writes counts again.
+5. [simulation](simulation.md) and [judging-by-promises](judging-by-promises.md): how the guarantees are checked.
 
 | Area | Entry | Subject |
 |---|---|---|
@@ -64,4 +72,5 @@ are in [docs/](../docs). [bugs.md](bugs.md) lists the entries on single bugs.
 | | [judging-by-promises](judging-by-promises.md) | Checks without the product's quorum rules, and verdicts on the proofs |
 | | [history-check](history-check.md) | Recorded client histories on real processes |
 | | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |
-| Releases | [figures-0.3.0](figures-0.3.0) | The measurements of 0.3.0, with Ceph, Vitastor and 18,000 processes |
+| Releases | [fix-costs](fix-costs.md) | What the fixes of 0.4.1 cost in speed |
+| | [figures-0.3.0](figures-0.3.0) | The measurements of 0.3.0, with Ceph, Vitastor and 18,000 processes |

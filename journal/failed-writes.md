@@ -11,7 +11,7 @@ and then returned the void version.
 |---|---|
 | Return it at once | Linearizable and always available, but a block can change long after its write failed. Not built. |
 | Store every block again on its first read under a seal | Four device units per read while any member is down. Rejected before, in [data-path.md](data-path.md). |
-| Members keep overwritten versions until the next one is committed | The only complete fix. It needs a store that keeps two versions; [built later](bug-failed-write-hides-block.md). |
+| Members keep overwritten versions until the next one is committed | The only complete fix. It needs a store that keeps two versions; [built later](bugs/failed_writes/failed-write-hides-block.md). |
 | **Wait while any further report could decide** | No timer. One block waits, and only while no majority of its copies is reachable. |
 
 We first changed only the gateway, and expected that to suffice. With failed writes bounded in the checker, 43 of 800

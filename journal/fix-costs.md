@@ -14,15 +14,15 @@ b216a91, five times each. Cells are the median (range).
 An earlier comparison at 627a085, with three runs of 3 s, gave -7% for random and -12% for sequential writes, and faster reads.
 So the cost to writes repeats, and that to reads does not.
 
-The fixes were not timed separately. Those on the I/O path are the [keyed checksums](bug-stale-block-after-crash.md), the
-[check that a connection is open](bug-closed-connection-overtakes-open-one.md), and the
-[copy of small payloads](bug-queued-writes-exceed-memory-limit.md). Single runs on an overloaded host suggest larger costs in two
+The fixes were not timed separately. Those on the I/O path are the [keyed checksums](bugs/corruption/stale-block-after-crash.md), the
+[check that a connection is open](bugs/closed_connections/closed-connection-overtakes-open-one.md), and the
+[copy of small payloads](bugs/overload/queued-writes-exceed-memory-limit.md). Single runs on an overloaded host suggest larger costs in two
 cases that these jobs lack: 20% to 35% for writes on four connections to one volume, and a quarter of the former rate for
-[small trims of written data](bug-trim-of-unwritten-range.md).
+[small trims of written data](bugs/overload/trim-of-unwritten-range.md).
 
 ## With the undo log
 
-The same comparison at 9d3a593, which [retains overwritten versions](bug-failed-write-hides-block.md):
+The same comparison at 9d3a593, which [retains overwritten versions](bugs/failed_writes/failed-write-hides-block.md):
 
 | Job | 0.4.0 | With the fixes | Change |
 |---|---|---|---|
@@ -32,7 +32,7 @@ The same comparison at 9d3a593, which [retains overwritten versions](bug-failed-
 | Sequential writes, MiB/s | 2,008 (1,859-2,164) | 1,738 (1,457-2,121) | -13% |
 | Sequential reads, MiB/s | 4,212 (3,576-4,554) | 3,898 (3,539-3,935) | -7% |
 
-All ranges overlap. The jobs use three copies, so they lack the [second write of a sole replica](bug-damaged-last-commit-rolls-back.md).
+All ranges overlap. The jobs use three copies, so they lack the [second write of a sole replica](bugs/corruption/damaged-last-commit-rolls-back.md).
 
 Three more runs each at c4b7725 gave -9% for random writes, +1% for random reads, -2% in IOPS at depth 1, -5% for sequential writes
 and -14% for sequential reads.
@@ -41,7 +41,7 @@ and -14% for sequential reads.
 
 Three runs each at a8b9d14 had a contended host, on which both versions reached a fifth of the random rates above. The medians changed by -16% for
 random writes, +3% for random reads, +11% in IOPS at depth 1, +7% for sequential writes and +25% for sequential reads. All ranges
-overlap, so this does not show what [those fixes](bug-slow-link-amplifies-writes.md) cost.
+overlap, so this does not show what [those fixes](bugs/overload/slow-link-amplifies-writes.md) cost.
 
 ## With all fixes
 

@@ -22,7 +22,7 @@ updated.
 This is the one rule that depends on a clock. A client that sends `DISC` with writes outstanding, does not wait, and
 overwrites the same blocks elsewhere within 10 s may see them applied in either order.
 
-Over TCP a missing hang-up proves nothing; see [bug-paused-gateway-stale-write.md](bug-paused-gateway-stale-write.md).
+Over TCP a missing hang-up proves nothing; see [bug-paused-gateway-stale-write.md](bugs/closed_connections/paused-gateway-stale-write.md).
 
 ## Memory bounds
 

@@ -21,14 +21,14 @@ The gateway now notices that its report timer was late, and counts its previous 
 processes, a stop of 20 s gave 1,725 late requests and 2 missed windows. During the stall, the manager sees a gateway that
 had traffic, is silent, and still has an open link. A killed gateway closes its link, and does not degrade the pool. A
 stall of an idle gateway, and the time in which a gateway is down, are not counted.
-A [later fix](bug-slo-evidence-gaps.md) counts that time, and the reports that a manager or the queue lost.
+A [later fix](bugs/status/slo-evidence-gaps.md) counts that time, and the reports that a manager or the queue lost.
 
 ## Attachments
 
 Committing each attachment would make attaching depend on a manager. They travel in the traffic reports instead: at once
 when a volume gains its first or loses its last connection, and every 5 s. A new manager waits 7 s before it deletes
 without `--force`. This guards against mistakes only: a gateway that cannot reach the manager for 30 s is forgotten.
-A [later fix](bug-delete-guard-after-manager-change.md) commits and relays them.
+A [later fix](bugs/deletion_guard/delete-guard-after-manager-change.md) commits and relays them.
 
 ## How many pools fit
 

@@ -58,7 +58,7 @@ else()
                 late_volumes declarations)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
-  # See journal/bug-rebooted-replicas-wait-in-move.md.
+  # See journal/bugs/disk_identity/rebooted-replicas-wait-in-move.md.
   add_test(NAME regression_seed_410000159 COMMAND fedpool_simulate --first-seed 410000159 --seed-count 1)
   add_test(NAME regression_seed_420000329 COMMAND fedpool_simulate --first-seed 420000329 --seed-count 1
                                                   --focus two_copies)

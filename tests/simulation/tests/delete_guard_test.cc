@@ -49,7 +49,7 @@ TEST_F(DeleteGuard, OutlastsAGatewayThatDiesWithTheManager) {
   EXPECT_OK(delete_volume());
 }
 
-// See journal/bug-delete-guard-expires.md.
+// See journal/bugs/deletion_guard/delete-guard-expires.md.
 TEST_F(DeleteGuard, KnownIssueExpiresWhileTheGatewayIsCutOff) {
   attach_volume();
   cluster_.get_network().isolate({&gateway_.get_process()});

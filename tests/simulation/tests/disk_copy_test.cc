@@ -301,7 +301,7 @@ class DamagedLastCommit : public TwoCopies {
   }
 };
 
-// See journal/bug-damaged-last-commit-rolls-back.md.
+// See journal/bugs/corruption/damaged-last-commit-rolls-back.md.
 TEST(KnownIssue, ConfirmationAcceptsADamagedLastCommit) {
   EXPECT_NONFATAL_FAILURE(DamagedLastCommit().TestBody(), "rolled back");
 }

@@ -247,7 +247,7 @@ TEST_F(StandbyData, KnownIssueBorrowedSpaceFailsTheWritesOfAnotherPool) {
   EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "RESOURCE_EXHAUSTED");
 }
 
-// The rack has no space for the third copies, so this cannot be fixed. See journal/bug-full-standbys-block-writes.md.
+// The rack has no space for the third copies, so this cannot be fixed. See journal/bugs/space_accounting/full-standbys-block-writes.md.
 TEST(KnownIssue, FullStandbysBlockWrites) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .hardware = {.device_bytes = 64 * kMiB}});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = 80 * kMiB, .iops = 5000, .p99 = 500ms});
@@ -295,7 +295,7 @@ TEST(ConcurrentBackfills, EndAlthoughStandbysUseTheirSpace) {
   }
 }
 
-// See journal/bug-standby-data-deadlocks-repair.md.
+// See journal/bugs/space_accounting/standby-data-deadlocks-repair.md.
 TEST(KnownIssue, WritesThatOutrunTheBackfillsStallARepair) {
   const bool do_repairs_end = std::ranges::all_of(std::array{50, 100, 200, 400}, [](uint64_t bandwidth_mib) {
     RepairBesideStandbyData repair(/*copy_count=*/2, /*capacity_mib=*/57, bandwidth_mib);

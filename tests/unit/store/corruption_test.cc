@@ -242,7 +242,7 @@ TEST_F(StoreCorruptionTest, OnlyCopiesUnderLoadNeedNoEmptyCommitAndSurviveDamage
   }
 }
 
-// See journal/bug-damaged-confirmation-rolls-back.md.
+// See journal/bugs/corruption/damaged-confirmation-rolls-back.md.
 TEST_F(StoreCorruptionTest, KnownIssueDamageToAnOnlyCopyAndItsInlineConfirmationRollsBack) {
   device.get_options().min_latency = device.get_options().max_latency = 1ms;
   ASSERT_OK(open({.uses_write_back = false}));

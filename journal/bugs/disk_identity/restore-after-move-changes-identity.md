@@ -1,0 +1,7 @@
+# A backup from before a move within the host counts as a clone (open)
+
+- **Found by:** an independent tester, as a regression of the [storage identity](disk-copy-behind-partition.md).
+- **How it shows:** the backup is restored into the present directory during a reboot. While another replica is absent, reads fail.
+- **Cause:** only the disk records that its new storage keeps the former identifier, and the backup lacks that record.
+- **Outcome:** no fix was attempted. It needs a durable record outside the disk. The storage identity stays, because it prevents a loss.
+- **Test:** `tests/reproductions/restore_after_move_changes_identity.py`, expected to fail.

@@ -60,6 +60,10 @@ Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumR
 
 Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
                                                         const RequestOptions& options) {
+  // Its client may have closed unnoticed, so the write must not take effect after this read.
+  while (!ownership.has_ended() && find_preceding_write(ownership, blocks)) {
+    co_await ownership.get_readable_condition().wait();
+  }
   Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
   if (!contents.ok()) co_return contents;
   for (const Extent& extent : contents->extents) {
@@ -82,6 +86,20 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
   }
   if (ownership.has_ended()) co_return make_epoch_ended_error();
   co_return contents;
+}
+
+void ShardSession::record_new_connection() {
+  fence_number_ = ++locator_.get_pool().gateway.fence_count;
+  for (PendingWrite& write : pending_writes_) write.precedes_connection = true;
+}
+
+std::optional<Version> ShardSession::find_preceding_write(const Ownership& ownership, BlockRange blocks) const {
+  for (const PendingWrite& write : pending_writes_) {
+    if (write.precedes_connection && write.blocks.overlaps(blocks) && !ownership.is_readable(write.version)) {
+      return write.version;
+    }
+  }
+  return std::nullopt;
 }
 
 ShardSession::PendingWrite* ShardSession::find_pending_write(const Ownership& ownership, Version version) {
@@ -121,7 +139,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
-  PendingWrite pending{.origin = origin, .version = sent.version};
+  PendingWrite pending{.origin = origin, .version = sent.version, .blocks = write.blocks};
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
   bool was_proof_late = false;

@@ -33,7 +33,8 @@ class ShardSession {
   // Requires that other origins are confirmed anew before they write `blocks`. write_blocks() calls it.
   void record_writer(const RequestOrigin& origin, BlockRange blocks);
   // Requires that every origin is confirmed anew before it writes.
-  void record_new_connection() { fence_number_ = ++locator_.get_pool().gateway.fence_count; }
+  // Later reads also wait for the writes that have been sent by now.
+  void record_new_connection();
 
   [[nodiscard]] bool is_read_quorum_reachable() const;
   [[nodiscard]] bool is_write_quorum_reachable() const;
@@ -51,7 +52,9 @@ class ShardSession {
   struct PendingWrite : ListHook {
     const RequestOrigin& origin;
     const Version& version;  // Of its latest attempt.
+    BlockRange blocks;
     bool may_be_read = false;
+    bool precedes_connection = false;  // A connection has started since the first attempt.
   };
 
   // Both fail as QuorumRead::read_contents().
@@ -59,6 +62,8 @@ class ShardSession {
                                             const RequestOptions& options);
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                            const RequestOptions& options);
+  // Returns the version of a write of `blocks` that precedes a connection and is not readable yet.
+  std::optional<Version> find_preceding_write(const Ownership& ownership, BlockRange blocks) const;
   PendingWrite* find_pending_write(const Ownership& ownership, Version version);
   // Replaces the writes without a write quorum by what they have overwritten, where the members can show that. Those
   // would not survive the loss of fewer racks than copies.

@@ -65,6 +65,29 @@ TEST_P(SecondConnection, ReadsNoLateWriteOfOneThatClosedBeforeItStarted) {
   EXPECT_EQ(read_block(gateway, 0), 1);
 }
 
+using NewConnection = ShardFixture;
+
+TEST_F(NewConnection, ReadsNoLateWriteThatWasSentBeforeItStarted) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ClosingOrigin origin;
+  origin.is_remote = true;
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  for (Server& server : servers) server.device.get_options().min_latency = server.device.get_options().max_latency = 1s;
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> {
+    (co_await gateway.volume.write(kBlockBytes, Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 2)), origin))
+        .IgnoreError();
+  });
+  simulation.advance_time(10ms);
+
+  origin.is_closed = true;
+  gateway.volume.add_connection();
+  const int first_value = read_block(gateway, 1);
+  simulation.advance_time(10s);
+  EXPECT_EQ(read_block(gateway, 1), first_value);
+}
+
 TEST(RecentWriters, MissesNoConflict) {
   std::array<ClosingOrigin, 3> origins;
   Random random(1);

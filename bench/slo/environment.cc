@@ -1,4 +1,4 @@
-#include "slo_model/environment.h"
+#include "slo/environment.h"
 
 namespace fedpool::simulation {
 

@@ -11,9 +11,9 @@
 #include "base/quantity.h"
 #include "runtime/parallel.h"
 #include "simulation/cluster/simulated_cluster.h"
-#include "slo_model/environment.h"
-#include "slo_model/repair_timeline.h"
-#include "slo_model/tenant.h"
+#include "slo/environment.h"
+#include "slo/repair_timeline.h"
+#include "slo/tenant.h"
 
 namespace fedpool::simulation {
 namespace {

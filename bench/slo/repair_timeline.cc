@@ -1,4 +1,4 @@
-#include "slo_model/repair_timeline.h"
+#include "slo/repair_timeline.h"
 
 #include <fmt/format.h>
 

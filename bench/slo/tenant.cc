@@ -1,4 +1,4 @@
-#include "slo_model/tenant.h"
+#include "slo/tenant.h"
 
 #include <cmath>
 #include <numeric>

@@ -1,0 +1,2 @@
+add_executable(market_benchmark main.cc)
+target_link_libraries(market_benchmark PRIVATE fedpool_market_model)

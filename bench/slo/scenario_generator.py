@@ -1,6 +1,12 @@
-"""Draws scenarios at 80% sold, with shared links, shared processors, jitter and faults."""
+"""Draws scenarios at 80% sold, with shared links, shared processors, jitter and faults.
 
+Each scenario also has a random set of TRAITS, which make it harder. They change nothing else in the scenario of a seed,
+so that the effect of each can be measured by itself.
+"""
+
+import math
 import random
+from collections.abc import Collection
 from statistics import fmean
 from typing import Any
 
@@ -20,6 +26,9 @@ SIZE_MIXES = [
     [[4096, 58], [8192, 12], [16384, 18], [32768, 7], [65536, 5]],
 ]
 FAULTS = ["silent_rack", "silent_rack", "killed_rack", "paused_manager", "drain", "slow_disk", "stalling_server"]
+# The probability of each trait. Three quarters of the scenarios are full or aged.
+TRAITS = {"full": 0.5, "aged": 0.5, "uniform": 0.5, "full_promise": 0.3, "many_gateways": 0.3}
+FULL_VOLUME_FRACTION = 0.95
 
 
 def draw_generations(rng: random.Random, rack_count: int) -> list[JsonObject]:
@@ -37,12 +46,16 @@ def draw_generations(rng: random.Random, rack_count: int) -> list[JsonObject]:
     ]
 
 
+def compute_request_units(block_sizes: list[list[int]]) -> float:
+    """Return the mean I/O units of a request."""
+    return fmean([max(1, size / IO_UNIT_BYTES) for size, _ in block_sizes], [weight for _, weight in block_sizes])
+
+
 def draw_pool(rng: random.Random, prefix: str, device_iops: float, device_mib: float) -> JsonObject:
     """Return a pool whose target costs `device_iops` and `device_mib`."""
     copies = rng.choices([2, 3, 4], [2, 7, 1])[0]
     write_percent = rng.choice([20, 30, 50, 70, 90])
     sizes = rng.choice(SIZE_MIXES)
-    request_units = fmean([max(1, size / IO_UNIT_BYTES) for size, _ in sizes], [weight for _, weight in sizes])
     capacity_mib = round(device_mib / copies)
     burst = {"period_s": rng.randint(5, 20), "duty": 0.4, "idle_fraction": rng.choice([0.3, 0.75])}
     return {
@@ -55,7 +68,7 @@ def draw_pool(rng: random.Random, prefix: str, device_iops: float, device_mib: f
         "write_percent": write_percent,
         "prefill_mib": round(capacity_mib * rng.uniform(0.3, 0.95)),
         "load": {
-            "rate_fraction": round(rng.uniform(0.5, 0.9) / request_units, 3),
+            "rate_fraction": round(rng.uniform(0.5, 0.9) / compute_request_units(sizes), 3),
             "read_percent": 100 - write_percent,
             "block_sizes": sizes,
             "zipf_theta": rng.choice([0.5, 0.8, 0.9, 0.99]),
@@ -73,6 +86,20 @@ def draw_pools(rng: random.Random, generations: list[JsonObject], pool_count: in
     return [draw_pool(rng, f"p{index}", share * iops, share * mib) for index, share in enumerate(shares)]
 
 
+def apply_traits(pool: JsonObject, traits: Collection[str], rack_count: int) -> None:
+    load = pool["load"]
+    if "full" in traits:
+        pool["prefill_mib"] = round(FULL_VOLUME_FRACTION * pool["capacity_mib"])
+    if "aged" in traits:
+        pool["aging_passes"] = 1
+    if "uniform" in traits:
+        load["zipf_theta"] = 0
+    if "full_promise" in traits:
+        load["rate_fraction"] = math.floor(1000 / compute_request_units(load["block_sizes"])) / 1000
+    if "many_gateways" in traits:
+        pool["gateway_count"] = rack_count
+
+
 def compute_byte_rates(pool: JsonObject) -> tuple[float, float]:
     """Return the bytes per second that the gateway of `pool` sends and receives during a burst."""
     load = pool["load"]
@@ -83,8 +110,10 @@ def compute_byte_rates(pool: JsonObject) -> tuple[float, float]:
 def draw_environment(rng: random.Random, pools: list[JsonObject], rack_count: int) -> JsonObject:
     """Size the links so that the tenants use 10% to 40% of the busiest one."""
     sent_rates, received_rates = zip(*map(compute_byte_rates, pools), strict=True)
+    is_spread = "gateway_count" in pools[0]
     busiest_rate = max(
-        sum(gateway_rates[rack_index::rack_count]) + sum(server_rates) / rack_count
+        (sum(gateway_rates) / rack_count if is_spread else sum(gateway_rates[rack_index::rack_count]))
+        + sum(server_rates) / rack_count
         for gateway_rates, server_rates in ((sent_rates, received_rates), (received_rates, sent_rates))
         for rack_index in range(rack_count)
     )
@@ -110,11 +139,18 @@ def draw_event(rng: random.Random, fault: str, rack_count: int) -> JsonObject:
     return {"at_s": rng.randint(5, 15)} | events[fault]
 
 
-def generate_scenario(seed: int) -> JsonObject:
+def draw_traits(seed: int) -> list[str]:
+    rng = random.Random(f"traits {seed}")
+    return [trait for trait, probability in TRAITS.items() if rng.random() < probability]
+
+
+def generate_scenario(seed: int, traits: Collection[str]) -> JsonObject:
     rng = random.Random(seed)
     rack_count = rng.randint(7, 9)
     generations = draw_generations(rng, rack_count)
     pools = draw_pools(rng, generations, rng.randint(12, 20))
+    for pool in pools:
+        apply_traits(pool, traits, rack_count)
     environment = draw_environment(rng, pools, rack_count)
     fault = rng.choice(FAULTS)
     has_noisy_tenant = rng.random() < 0.2
@@ -122,7 +158,7 @@ def generate_scenario(seed: int) -> JsonObject:
         pools[-1]["load"]["rate_fraction"] *= 8
     return {
         "name": f"generated_{seed}",
-        "description": fault + ("+noisy_tenant" if has_noisy_tenant else ""),
+        "description": "+".join([fault, *(["noisy_tenant"] if has_noisy_tenant else []), *traits]),
         "seed": seed,
         "duration_s": DURATION_S,
         "fleet": {"racks": rack_count, "generations": generations},

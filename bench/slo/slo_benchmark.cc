@@ -29,6 +29,7 @@ struct Options {
   double iops_scale = 1;
   double prefill_scale = 1;
   double load_scale = 1;
+  std::optional<uint32_t> aging_pass_count;
   std::string environment = "{}";
   bool is_verbose = false;
   bool is_repair_only = false;
@@ -37,7 +38,7 @@ struct Options {
 
 struct PoolGroup {
   std::vector<PoolId> pool_ids;
-  std::vector<const Tenant*> tenants;
+  std::deque<TenantResults> results;  // By index in pool_ids.
   double promised_iops = 0;
   bool is_scored = true;
 };
@@ -85,6 +86,7 @@ class ScenarioRun {
     for (json pool : scenario_.at("pools")) {
       pool["iops"] = std::lround(pool.at("iops").get<double>() * options.iops_scale);
       pool["prefill_mib"] = std::lround(std::ceil(pool.at("prefill_mib").get<double>() * options.prefill_scale));
+      if (options.aging_pass_count) pool["aging_passes"] = *options.aging_pass_count;
       pool["load"]["rate_fraction"] = pool.at("load").at("rate_fraction").get<double>() * options.load_scale;
       for (int index = 0; index < pool.at("count").get<int>(); ++index) create_pool(pool, index);
     }
@@ -123,11 +125,11 @@ class ScenarioRun {
   }
 
   void print_report() {
-    std::vector<size_t> missed_counts(tenants_.front().get_results().windows.size());
+    std::vector<size_t> missed_counts(groups_.begin()->second.results.front().windows.size());
     size_t window_count = 0;
     for (const auto& [prefix, group] : groups_) {
       print_group(prefix, group, missed_counts);
-      if (group.is_scored) window_count += group.tenants.size() * missed_counts.size();
+      if (group.is_scored) window_count += group.results.size() * missed_counts.size();
     }
     for (size_t index = 0; index < window_descriptions_.size(); ++index) {
       const TenantWindow total = sum_scored_windows(index);
@@ -135,8 +137,9 @@ class ScenarioRun {
                  100 - 100.0 * total.on_time_count / total.request_count, window_descriptions_[index]);
     }
     const size_t missed_count = std::reduce(missed_counts.begin(), missed_counts.end());
-    fmt::print("{}attainment={:.5f} missed={}/{} converged_at_s={}\n", repair_report_,
+    fmt::print("{}attainment={:.5f} missed={}/{} max_latency_ms={:.0f} converged_at_s={}\n", repair_report_,
                1 - static_cast<double>(missed_count) / window_count, missed_count, window_count,
+               to_seconds(get_max_scored_latency()) * 1000,
                converged_time_ > duration_ ? "never" : std::to_string(converged_time_ / 1s));
   }
 
@@ -164,10 +167,12 @@ class ScenarioRun {
     FEDPOOL_CHECK(move_count >= expected.value("min_move_count", 0U) &&
                       move_count <= expected.value("max_move_count", UINT64_MAX),
                   "unexpected move_count={}", move_count);
-    for (const Tenant& tenant : tenants_) {
-      for (const TenantWindow& window : tenant.get_results().windows) {
-        FEDPOOL_CHECK(window.success_count == window.request_count, "success_count={} is below request_count={}",
-                      window.success_count, window.request_count);
+    for (const auto& [prefix, group] : groups_) {
+      for (const TenantResults& results : group.results) {
+        for (const TenantWindow& window : results.windows) {
+          FEDPOOL_CHECK(window.success_count == window.request_count, "success_count={} is below request_count={}",
+                        window.success_count, window.request_count);
+        }
       }
     }
   }
@@ -204,16 +209,29 @@ class ScenarioRun {
 
   void create_pool(const json& pool, int index) {
     const std::string prefix = pool.at("prefix");
+    const size_t volume_count = pool.value("gateway_count", 1);
+    FEDPOOL_CHECK(volume_count >= 1 && volume_count <= cluster_.get_gateways().size(),
+                  "gateway_count={} must be from 1 to racks={}", volume_count, cluster_.get_gateways().size());
+    const uint64_t volume_bytes = pool.at("capacity_mib").get<uint64_t>() / volume_count * kMiB;
     const PoolOptions options{.name = fmt::format("{}-{}", prefix, index),
                               .capacity_bytes = pool.at("capacity_mib").get<uint64_t>() * kMiB,
                               .iops = pool.at("iops"),
                               .p99 = pool.at("p99_ms").get<int>() * 1ms,
                               .copy_count = pool.at("copies"),
-                              .write_percent = pool.at("write_percent")};
+                              .write_percent = pool.at("write_percent"),
+ .volume_bytes = volume_bytes};
     PoolGroup& group = groups_[prefix];
     group.pool_ids.push_back(pool_ids_.emplace_back(cluster_.create_pool(options)));
-    SimulatedGateway& gateway = cluster_.get_gateways()[tenants_.size() % cluster_.get_gateways().size()];
-    group.tenants.push_back(&tenants_.emplace_back(gateway, options.name, pool));
+    TenantResults& results = group.results.emplace_back();
+    for (size_t volume_index = 0; volume_index < volume_count; ++volume_index) {
+      if (volume_index > 0) {
+        const Status status =
+            cluster_.run_task(cluster_.get_admin().create_volume(options.name, get_volume_name(volume_index), volume_bytes)).status();
+        FEDPOOL_CHECK(status.ok(), "volume creation in pool {} failed: {}", options.name, status.ToString());
+      }
+      SimulatedGateway& gateway = cluster_.get_gateways()[tenants_.size() % cluster_.get_gateways().size()];
+      tenants_.emplace_back(gateway, options.name, volume_index, pool, results);
+    }
     group.promised_iops += static_cast<double>(options.iops);
     group.is_scored = pool.at("load").at("rate_fraction").get<double>() <= 1 && pool.value("is_scored", true);
   }
@@ -386,12 +404,25 @@ class ScenarioRun {
     TenantWindow total;
     for (const auto& [prefix, group] : groups_) {
       if (!group.is_scored) continue;
-      for (const Tenant* tenant : group.tenants) {
-        total.request_count += tenant->get_results().windows[window_index].request_count;
-        total.on_time_count += tenant->get_results().windows[window_index].on_time_count;
+      for (const TenantResults& results : group.results) {
+        total.request_count += results.windows[window_index].request_count;
+        total.on_time_count += results.windows[window_index].on_time_count;
       }
     }
     return total;
+  }
+
+  [[nodiscard]] Duration get_max_scored_latency() const {
+    Duration longest{};
+    for (const auto& [prefix, group] : groups_) {
+      if (!group.is_scored) continue;
+      for (const TenantResults& results : group.results) {
+        for (const auto* latencies : {&results.read_latencies, &results.write_latencies}) {
+          if (!latencies->empty()) longest = std::max(longest, std::ranges::max(*latencies));
+        }
+      }
+    }
+    return longest;
   }
 
   // Returns what the fleet has used since the previous call, per scored request of the window.
@@ -440,8 +471,7 @@ class ScenarioRun {
     TenantResults total;
     size_t missed_count = 0;
     double worst_late_fraction = 0;
-    for (const Tenant* tenant : group.tenants) {
-      const TenantResults& results = tenant->get_results();
+    for (const TenantResults& results : group.results) {
       std::ranges::copy(results.read_latencies, std::back_inserter(total.read_latencies));
       std::ranges::copy(results.write_latencies, std::back_inserter(total.write_latencies));
       total.completed_units += results.completed_units;
@@ -470,8 +500,8 @@ class ScenarioRun {
   SimulatedCluster cluster_;
   Environment environment_;
   ResourceUsage previous_usage_;
-  std::deque<Tenant> tenants_;
   std::map<std::string, PoolGroup> groups_;
+  std::deque<Tenant> tenants_;
   std::vector<PoolId> pool_ids_;
   std::string repair_report_;
   std::set<std::string> impaired_servers_;
@@ -498,6 +528,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.001, 1.0));
   app.add_option("--load-scale", options.load_scale, "Multiplies every tenant's request rate")
       ->check(CLI::PositiveNumber);
+  app.add_option("--aging-passes", options.aging_pass_count, "Replaces every pool's aging_passes");
   app.add_option("--environment", options.environment,
                  "A JSON object that overrides keys of the scenario's environment");
   app.add_flag("--verbose", options.is_verbose, "Prints each server's load after each window");

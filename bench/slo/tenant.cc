@@ -1,34 +1,56 @@
 #include "slo/tenant.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
+#include <cstring>
 #include <numeric>
 
+#include "nbd_load/prefill_sequence.h"
 #include "runtime/parallel.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "simulation/runtime/disk_image.h"
 
 namespace fedpool::simulation {
 namespace {
 
-constexpr uint64_t kPrefillRequestBytes = 64 * kKiB;
 constexpr size_t kPrefillDepth = 8;
 // A request beyond this fails.
 constexpr size_t kMaxInFlight = 1024;
 
+Buffer make_write_data(uint64_t length) {
+  Buffer data = Buffer::allocate(length);
+  for (uint64_t offset = 0; offset < length; offset += kBlockBytes) {
+    std::memcpy(data.data() + offset, get_incompressible_block().data(), std::min(kBlockBytes, length - offset));
+  }
+  return data;
+}
+
 }  // namespace
 
-Tenant::Tenant(SimulatedGateway& gateway, std::string pool_name, nlohmann::json specification)
+std::string get_volume_name(size_t volume_index) {
+  return volume_index == 0 ? kDefaultVolumeName : fmt::format("{}-{}", kDefaultVolumeName, volume_index);
+}
+
+Tenant::Tenant(SimulatedGateway& gateway, std::string pool_name, size_t volume_index, nlohmann::json specification,
+               TenantResults& results)
     : gateway_(gateway),
       runtime_(gateway.get_process()),
       pool_name_(std::move(pool_name)),
+      volume_name_(get_volume_name(volume_index)),
       specification_(std::move(specification)),
-      working_set_bytes_(specification_.at("prefill_mib").get<uint64_t>() * kMiB),
-      p99_(specification_.at("p99_ms").get<int>() * 1ms) {}
+      volume_count_(specification_.value("gateway_count", 1)),
+      working_set_bytes_(std::max<uint64_t>(1, specification_.at("prefill_mib").get<uint64_t>() / volume_count_) * kMiB),
+      p99_(specification_.at("p99_ms").get<int>() * 1ms),
+      results_(results) {}
 
 Task<> Tenant::prefill_volume() {
-  volume_ = (co_await gateway_.open_volume(pool_name_, kDefaultVolumeName)).value();
-  const Buffer data = Buffer::allocate_zeroed(kPrefillRequestBytes);
-  co_await run_in_parallel(runtime_, working_set_bytes_ / data.size(), kPrefillDepth, [&](size_t index) -> Task<> {
-    const Status status = co_await volume_->write(index * data.size(), data, connection_);
+  volume_ = (co_await gateway_.open_volume(pool_name_, volume_name_)).value();
+  const std::vector<nbd_load::BlockSpan> writes = nbd_load::make_prefill_sequence(
+      working_set_bytes_ / kBlockBytes, specification_.value("aging_passes", 0), runtime_.get_random()());
+  co_await run_in_parallel(runtime_, writes.size(), kPrefillDepth, [&](size_t index) -> Task<> {
+    const Status status = co_await volume_->write(writes[index].first_block * kBlockBytes,
+                                                  make_write_data(writes[index].block_count * kBlockBytes), connection_);
     FEDPOOL_CHECK(status.ok(), "prefill of pool {} failed: {}", pool_name_, status.ToString());
   });
 }
@@ -51,7 +73,7 @@ Task<> Tenant::generate_requests(Duration duration) {
   std::discrete_distribution<size_t> draw_size(sizes.size(), 0, sizes.size(),
                                                [&](size_t index) { return sizes[index].second; });
   std::exponential_distribution draw_interval(specification_.at("iops").get<double>() *
-                                              load.at("rate_fraction").get<double>());
+                                              load.at("rate_fraction").get<double>() / volume_count_);
   const double read_fraction = load.at("read_percent").get<double>() / 100;
   const nlohmann::json burst = load.value("burst", nlohmann::json());
   const double burst_phase = random.draw_fraction();
@@ -79,7 +101,7 @@ Task<> Tenant::run_request(TimePoint start_time, bool is_read, uint64_t offset, 
   if (is_read) {
     status = (co_await volume_->read(offset, length)).status();
   } else {
-    status = co_await volume_->write(offset, Buffer::allocate_zeroed(length), connection_);
+    status = co_await volume_->write(offset, make_write_data(length), connection_);
   }
   --in_flight_count_;
   const Duration latency = runtime_.get_time() - start_time;

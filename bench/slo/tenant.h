@@ -25,15 +25,19 @@ struct TenantResults {
   double completed_units = 0;
 };
 
-// The open-loop load of one "pools" entry of a scenario file. It writes zeros, which a simulated disk does not store.
+// Returns the name of a pool's volume, as tools/scenario/spec.py does.
+std::string get_volume_name(size_t volume_index);
+
+// The open-loop load on one volume of a "pools" entry of a scenario file. It writes incompressible data.
 class Tenant {
  public:
-  Tenant(SimulatedGateway& gateway, std::string pool_name, nlohmann::json specification);
+  // The volumes of a pool share `results`, which must outlive the tenant.
+  Tenant(SimulatedGateway& gateway, std::string pool_name, size_t volume_index, nlohmann::json specification,
+         TenantResults& results);
 
   Task<> prefill_volume();
   void start_load(Duration duration);
   void stop_load() { is_stopped_ = true; }
-  [[nodiscard]] const TenantResults& get_results() const { return results_; }
 
  private:
   Task<> generate_requests(Duration duration);
@@ -42,14 +46,16 @@ class Tenant {
   SimulatedGateway& gateway_;
   Runtime& runtime_;
   std::string pool_name_;
+  std::string volume_name_;
   nlohmann::json specification_;
+  uint64_t volume_count_;
   uint64_t working_set_bytes_;
   Duration p99_;
   client::Volume* volume_ = nullptr;
   TenantConnection connection_;
   bool is_stopped_ = false;
   size_t in_flight_count_ = 0;
-  TenantResults results_;
+  TenantResults& results_;
   TaskScope tasks_;
 };
 

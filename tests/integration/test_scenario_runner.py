@@ -100,6 +100,20 @@ def test_load_generator_detects_wrong_data(binary: Path, exported_image: Path, f
         assert (load.read_result().violation_count == 0) == (fault == "none")
 
 
+def test_aged_pools_on_several_gateways(binary: Path, tmp_path: Path) -> None:
+    scenario = json.loads((REPOSITORY / "tests/scenarios/smoke.json").read_text()) | {"duration_s": 5, "events": []}
+    pool = scenario["pools"][0]
+    pool |= {"prefill_mib": 6, "aging_passes": 1, "gateway_count": 3}
+    (tmp_path / "scenario.json").write_text(json.dumps(scenario))
+    runner = [sys.executable, REPOSITORY / "tools/run_scenario.py", binary, tmp_path / "scenario.json"]
+    subprocess.run([*runner, f"--output-directory={tmp_path}/run"], check=True)
+
+    assert len(list(tmp_path.glob("run/gateway-*.log"))) == 3
+    loads = json.loads((tmp_path / "run/results.json").read_text())["loads"]
+    expected_count = pool["iops"] * pool["load"]["rate_fraction"] * scenario["duration_s"]
+    assert [load["windows"][0]["request_count"] for load in loads.values()] == pytest.approx([expected_count] * 2, 0.2)
+
+
 def test_two_runners_share_a_scenario(cli: Cli, tmp_path: Path) -> None:
     cli.run("secret", "create", tmp_path / "secret")
     with reserve_ports(20) as base_port:

@@ -19,6 +19,7 @@ class Workload:
     request_rate: float
     p99_ms: float
     seed: int = 1
+    aging_pass_count: int = 0
     read_percent: float = 50
     zipf_theta: float = 0.9
     hot_fraction: float = 1
@@ -53,6 +54,26 @@ class LoadResult:
     @property
     def is_correct(self) -> bool:
         return self.is_readable and self.error_count == 0 and self.violation_count == 0
+
+
+def merge_results(results: Sequence[LoadResult]) -> LoadResult:
+    """Combine concurrent loads of equal duration. The p99 values are those of the worst load."""
+    return LoadResult(
+        violation_count=sum(result.violation_count for result in results),
+        read_error_count=sum(result.read_error_count for result in results),
+        write_error_count=sum(result.write_error_count for result in results),
+        is_readable=all(result.is_readable for result in results),
+        max_read_latency_ms=max(result.max_read_latency_ms for result in results),
+        max_write_latency_ms=max(result.max_write_latency_ms for result in results),
+        read_p99_ms=max(result.read_p99_ms for result in results),
+        write_p99_ms=max(result.write_p99_ms for result in results),
+        completed_io_units=sum(result.completed_io_units for result in results),
+        last_acknowledged_write_start_s=max(result.last_acknowledged_write_start_s for result in results),
+        windows=[
+            {key: sum(window[key] for window in windows) for key in windows[0]}
+            for windows in zip(*(result.windows for result in results), strict=True)
+        ],
+    )
 
 
 def make_nbd_uri(socket_path: Path, export_name: str) -> str:

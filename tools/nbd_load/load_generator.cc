@@ -13,7 +13,6 @@ namespace fedpool::nbd_load {
 namespace {
 
 constexpr uint64_t kBlocksPerMiB = 256;
-constexpr uint64_t kScanRequestBlocks = 16;
 constexpr uint64_t kScanQueueDepth = 8;
 constexpr uint64_t kMaxInFlight = 1024;
 constexpr double kWindowSeconds = 10;
@@ -126,14 +125,26 @@ void LoadGenerator::run_workload(const std::atomic<bool>& is_stopped) {
   }
 }
 
-bool LoadGenerator::scan_working_set(bool is_write) {
+bool LoadGenerator::write_working_set() {
+  return workload_.is_sparse ||
+         run_unscored_requests(true, make_prefill_sequence(block_count_, workload_.aging_pass_count, workload_.seed));
+}
+
+bool LoadGenerator::read_working_set() {
+  if (!workload_.is_sparse) return run_unscored_requests(false, make_prefill_sequence(block_count_, 0, workload_.seed));
+  std::vector<BlockSpan> written_blocks;
+  for (uint32_t block = 0; block < block_count_; ++block) {
+    if (verifier_.get_floor_time(block) != 0) written_blocks.push_back({block, 1});
+  }
+  return run_unscored_requests(false, written_blocks);
+}
+
+bool LoadGenerator::run_unscored_requests(bool is_write, const std::vector<BlockSpan>& ranges) {
   const uint64_t& error_count = (is_write ? statistics_.writes : statistics_.reads).error_count;
   const uint64_t initial_error_count = error_count;
   const uint64_t initial_in_flight = count_in_flight();
-  const uint64_t request_blocks = workload_.is_sparse ? 1 : kScanRequestBlocks;
-  for (uint64_t block = 0; block < block_count_; block += request_blocks) {
-    if (workload_.is_sparse && verifier_.get_floor_time(block) == 0) continue;  // Never written.
-    submit_request(is_write, block, request_blocks, nullptr, get_time());
+  for (const auto [first_block, block_count] : ranges) {
+    submit_request(is_write, first_block, block_count, nullptr, get_time());
     if (!wait_for_in_flight(initial_in_flight + kScanQueueDepth)) return false;
   }
   return wait_for_in_flight(initial_in_flight) && error_count == initial_error_count;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "nbd_load/block_verifier.h"
+#include "nbd_load/prefill_sequence.h"
 
 namespace fedpool::nbd_load {
 
@@ -17,6 +18,8 @@ struct Workload {
   std::string uri;
   uint64_t seed = 0;
   uint64_t working_set_mib = 0;
+  // See make_prefill_sequence().
+  uint32_t aging_pass_count = 0;
   double duration_s = 0;
   // Mean of the Poisson arrivals, per second.
   double request_rate = 0;
@@ -70,8 +73,8 @@ class LoadGenerator {
 
   // These return false on any error. open_connections() closes the previous connections.
   bool open_connections();
-  bool write_working_set() { return scan_working_set(true); }
-  bool read_working_set() { return scan_working_set(false); }
+  bool write_working_set();
+  bool read_working_set();
 
   // Returns after duration_s, or once `is_stopped` is set.
   void run_workload(const std::atomic<bool>& is_stopped);
@@ -82,7 +85,7 @@ class LoadGenerator {
  private:
   struct Request;
 
-  bool scan_working_set(bool is_write);
+  bool run_unscored_requests(bool is_write, const std::vector<BlockSpan>& ranges);
   // `window` is null for a request that is not scored.
   void submit_request(bool is_write, uint64_t first_block, uint64_t block_count, Window* window, double scheduled_time);
   void complete_request(const Request& request, int error);

@@ -124,6 +124,9 @@ def summarize_utilization(scenario: Scenario) -> JsonObject:
     return {
         "sold_capacity_fraction": round(sum(pool.costs["capacity_bytes"] for pool in pools) / fleet_bytes, 3),
         "sold_iops_fraction": round(sum(pool.costs["iops"] for pool in pools) / fleet_iops, 3),
+        "offered_iops_fraction": round(
+            sum(pool.offered_units for pool in pools) / sum(pool.costs["iops"] for pool in pools), 3
+        ),
         "used_fraction": round(sum(pool.prefill_mib * MIB * pool.copies for pool in pools) / fleet_bytes, 3),
     }
 

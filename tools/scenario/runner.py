@@ -7,12 +7,13 @@ import itertools
 import json
 import math
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from harness.cli import JsonObject
-from harness.load import LoadProcess, LoadResult, Workload, make_nbd_uri
+from harness.load import LoadProcess, LoadResult, Workload, make_nbd_uri, merge_results
 from harness.waiting import wait_until
 from scenario import report
 from scenario.actions import Actions
@@ -22,11 +23,14 @@ from scenario.monitor import Monitor
 from scenario.selection import SELECTOR_KEYS, ServerSelector
 from scenario.spec import Event, Scenario, format_target
 
-POOLS_PER_GATEWAY = 16
+VOLUMES_PER_GATEWAY = 16
 POOL_CREATION_CONCURRENCY = 8
 TOKEN_REFILL_DELAY_S = 5
 SETTLE_TIMEOUT_S = 180
 RESTART_DELAY_S = 10
+
+# By pool name and volume index.
+VolumeLoads = dict[tuple[str, int], LoadProcess]
 
 
 def validate_event(event: Event) -> None:
@@ -54,7 +58,8 @@ class ScenarioRun:
         self._local_pool_seeds = dict(
             entry for entry, index in zip(seeds, itertools.cycle(fleet.list_load_hosts())) if index == hosts.index
         )
-        gateway_count = math.ceil(len(self._local_pool_seeds) / POOLS_PER_GATEWAY)
+        volume_counts = [scenario.pools[name].gateway_count for name in self._local_pool_seeds]
+        gateway_count = max([math.ceil(sum(volume_counts) / VOLUMES_PER_GATEWAY), *volume_counts])
         self._sockets = [fleet.directory / f"gateway-{index}.sock" for index in range(gateway_count)]
 
     def run(self) -> JsonObject | None:
@@ -72,9 +77,7 @@ class ScenarioRun:
                 self._log_progress(json.dumps(report.summarize_repair(self._scenario, monitor)))
             restart_time = time.monotonic()
             self._restart_processes()
-            for load in loads.values():
-                load.start_verification()
-            results = self._hosts.gather({name: dataclasses.asdict(load.read_result()) for name, load in loads.items()})
+            results = self._hosts.gather(self._verify_volumes(loads))
             cold_start_s = round(time.monotonic() - restart_time, 1)
             self._hosts.wait_for_all()
         failures = self._hosts.gather(list(report.check_local_processes(self._fleet)))
@@ -117,7 +120,9 @@ class ScenarioRun:
     def _create_pool(self, name: str) -> None:
         pool = self._scenario.pools[name]
         self._cli.run("pool", "create", name, *format_target(dataclasses.asdict(pool)))
-        self._cli.run("volume", "create", f"{name}/disk", f"--size={pool.capacity_mib}MiB")
+        volume_mib = pool.capacity_mib // pool.gateway_count
+        for volume_name in pool.volume_names:
+            self._cli.run("volume", "create", f"{name}/{volume_name}", f"--size={volume_mib}MiB")
 
     def _are_pools_healthy(self) -> bool:
         return {name for name, pool in self._cli.list_pools().items() if pool["state"] == "healthy"} == set(
@@ -131,16 +136,17 @@ class ScenarioRun:
             for resource in ("capacity_bytes", "iops")
         )
 
-    def _make_workload(self, name: str, socket_path: Path) -> Workload:
+    def _make_workload(self, name: str, volume_index: int, socket_path: Path) -> Workload:
         pool = self._scenario.pools[name]
         load = pool.load
         burst = load.burst or {"period_s": 1, "duty": 1, "idle_fraction": 1}
         return Workload(
-            uri=make_nbd_uri(socket_path, f"{name}/disk"),
-            seed=self._local_pool_seeds[name],
-            working_set_mib=pool.prefill_mib,
+            uri=make_nbd_uri(socket_path, f"{name}/{pool.volume_names[volume_index]}"),
+            seed=self._local_pool_seeds[name] + volume_index * len(self._scenario.pools),
+            working_set_mib=max(1, pool.prefill_mib // pool.gateway_count),
+            aging_pass_count=pool.aging_passes,
             duration_s=self._scenario.duration_s,
-            request_rate=pool.iops * load.rate_fraction,
+            request_rate=pool.iops * load.rate_fraction / pool.gateway_count,
             read_percent=load.read_percent,
             zipf_theta=load.zipf_theta,
             hot_fraction=load.hot_fraction,
@@ -152,14 +158,15 @@ class ScenarioRun:
             block_sizes=load.block_sizes,
         )
 
-    def _prefill_volumes(self, cleanup: ExitStack) -> dict[str, LoadProcess]:
+    def _prefill_volumes(self, cleanup: ExitStack) -> VolumeLoads:
         self._fleet.start_gateways(self._sockets)
-        loads = {}
-        for index, name in enumerate(self._local_pool_seeds):
-            workload = self._make_workload(name, self._sockets[index % len(self._sockets)])
-            loads[name] = cleanup.enter_context(closing(LoadProcess(self._cli.binary, workload)))
-            if self._is_sequential:
-                loads[name].wait_for_prefill()
+        loads: VolumeLoads = {}
+        for name in self._local_pool_seeds:
+            for volume_index in range(self._scenario.pools[name].gateway_count):
+                workload = self._make_workload(name, volume_index, self._sockets[len(loads) % len(self._sockets)])
+                loads[name, volume_index] = cleanup.enter_context(closing(LoadProcess(self._cli.binary, workload)))
+                if self._is_sequential:
+                    loads[name, volume_index].wait_for_prefill()
         if not self._is_sequential:
             for load in loads.values():
                 load.wait_for_prefill()
@@ -167,7 +174,7 @@ class ScenarioRun:
         time.sleep(TOKEN_REFILL_DELAY_S)
         return loads
 
-    def _run_workloads(self, loads: dict[str, LoadProcess], monitor: Monitor | None) -> None:
+    def _run_workloads(self, loads: VolumeLoads, monitor: Monitor | None) -> None:
         self._hosts.wait_for_all()
         self._log_progress("load started")
         for load in loads.values():
@@ -214,6 +221,15 @@ class ScenarioRun:
                 self._fleet.start_server(server)
         time.sleep(RESTART_DELAY_S)
         self._fleet.start_gateways(self._sockets)
+
+    def _verify_volumes(self, loads: VolumeLoads) -> JsonObject:
+        """Read all data back, and return the result of each pool."""
+        for load in loads.values():
+            load.start_verification()
+        results = defaultdict(list)
+        for (name, _), load in loads.items():
+            results[name].append(load.read_result())
+        return {name: dataclasses.asdict(merge_results(parts)) for name, parts in results.items()}
 
     def _build_report(self, monitor: Monitor, raw_results: JsonObject) -> JsonObject:
         (self._fleet.directory / "results.json").write_text(

@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 from statistics import fmean
@@ -62,6 +63,13 @@ class Pool:
     load: Load
     # False for a tenant that exceeds its budget by request size rather than by rate_fraction.
     is_scored: bool = True
+    aging_passes: int = 0
+    # The pool has one volume per gateway. They share its capacity, working set and load equally.
+    gateway_count: int = 1
+
+    @property
+    def volume_names(self) -> list[str]:
+        return ["disk", *(f"disk-{index}" for index in range(1, self.gateway_count))]
 
     @property
     def costs(self) -> dict[str, int]:
@@ -165,6 +173,8 @@ def _expand_event(entry: JsonObject, entry_index: int) -> list[Event]:
 def load_scenario(path: Path) -> Scenario:
     document = json.loads(path.read_bytes())
     fleet = document.pop("fleet")
+    if document.pop("environment", None):
+        print(f"{path}: the key 'environment' applies only in simulated time", file=sys.stderr)
     pools = {}
     for entry in document.pop("pools"):
         prefix, count, load = entry.pop("prefix"), entry.pop("count"), Load(**entry.pop("load"))

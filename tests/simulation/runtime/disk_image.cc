@@ -1,11 +1,23 @@
 #include "simulation/runtime/disk_image.h"
 
+#include <algorithm>
 #include <cstring>
+
+#include "base/random.h"
 
 namespace fedpool::simulation {
 namespace {
 
 constexpr std::array<uint8_t, kBlockBytes> kZeroBlock{};
+
+const std::shared_ptr<std::array<uint8_t, kBlockBytes>>& get_shared_block() {
+  static const auto block = [] {
+    auto bytes = std::make_shared<std::array<uint8_t, kBlockBytes>>();
+    std::ranges::generate(*bytes, Random(1));
+    return bytes;
+  }();
+  return block;
+}
 
 // Calls `visit(block_index, offset_in_block, piece)` for each piece of `bytes` that lies within one block.
 template <typename Byte, typename Visitor>
@@ -19,6 +31,8 @@ void split_at_blocks(uint64_t offset, std::span<Byte> bytes, Visitor visit) {
 }
 
 }  // namespace
+
+ByteSpan get_incompressible_block() { return *get_shared_block(); }
 
 void DiskImage::read_bytes(uint64_t offset, std::span<uint8_t> output) const {
   split_at_blocks(offset, output, [&](uint64_t block_index, size_t block_offset, std::span<uint8_t> piece) {
@@ -35,6 +49,10 @@ void DiskImage::write_bytes(uint64_t offset, ByteSpan data) {
       return;
     }
     std::shared_ptr<Block>& block = blocks_[block_index];
+    if (piece.size() == kBlockBytes && std::memcmp(piece.data(), get_shared_block()->data(), kBlockBytes) == 0) {
+      block = get_shared_block();
+      return;
+    }
     if (block.use_count() != 1) block = std::make_shared<Block>(block ? *block : kZeroBlock);
     std::memcpy(block->data() + block_offset, piece.data(), piece.size());
   });

@@ -11,6 +11,10 @@
 
 namespace fedpool::simulation {
 
+// Returns 4 KiB of random bytes. A DiskImage stores them only once, so a benchmark can fill large disks with data that
+// no store can compress.
+ByteSpan get_incompressible_block();
+
 // The sparse contents of a disk, initially zeros. Copies share their blocks until these are overwritten.
 class DiskImage {
  public:

@@ -219,14 +219,16 @@ class ScenarioRun {
                               .p99 = pool.at("p99_ms").get<int>() * 1ms,
                               .copy_count = pool.at("copies"),
                               .write_percent = pool.at("write_percent"),
- .volume_bytes = volume_bytes};
+                              .volume_bytes = volume_bytes};
     PoolGroup& group = groups_[prefix];
     group.pool_ids.push_back(pool_ids_.emplace_back(cluster_.create_pool(options)));
     TenantResults& results = group.results.emplace_back();
     for (size_t volume_index = 0; volume_index < volume_count; ++volume_index) {
       if (volume_index > 0) {
         const Status status =
-            cluster_.run_task(cluster_.get_admin().create_volume(options.name, get_volume_name(volume_index), volume_bytes)).status();
+            cluster_
+                .run_task(cluster_.get_admin().create_volume(options.name, get_volume_name(volume_index), volume_bytes))
+                .status();
         FEDPOOL_CHECK(status.ok(), "volume creation in pool {} failed: {}", options.name, status.ToString());
       }
       SimulatedGateway& gateway = cluster_.get_gateways()[tenants_.size() % cluster_.get_gateways().size()];

@@ -40,7 +40,8 @@ Tenant::Tenant(SimulatedGateway& gateway, std::string pool_name, size_t volume_i
       volume_name_(get_volume_name(volume_index)),
       specification_(std::move(specification)),
       volume_count_(specification_.value("gateway_count", 1)),
-      working_set_bytes_(std::max<uint64_t>(1, specification_.at("prefill_mib").get<uint64_t>() / volume_count_) * kMiB),
+      working_set_bytes_(std::max<uint64_t>(1, specification_.at("prefill_mib").get<uint64_t>() / volume_count_) *
+                         kMiB),
       p99_(specification_.at("p99_ms").get<int>() * 1ms),
       results_(results) {}
 
@@ -49,8 +50,8 @@ Task<> Tenant::prefill_volume() {
   const std::vector<nbd_load::BlockSpan> writes = nbd_load::make_prefill_sequence(
       working_set_bytes_ / kBlockBytes, specification_.value("aging_passes", 0), runtime_.get_random()());
   co_await run_in_parallel(runtime_, writes.size(), kPrefillDepth, [&](size_t index) -> Task<> {
-    const Status status = co_await volume_->write(writes[index].first_block * kBlockBytes,
-                                                  make_write_data(writes[index].block_count * kBlockBytes), connection_);
+    const Status status = co_await volume_->write(
+        writes[index].first_block * kBlockBytes, make_write_data(writes[index].block_count * kBlockBytes), connection_);
     FEDPOOL_CHECK(status.ok(), "prefill of pool {} failed: {}", pool_name_, status.ToString());
   });
 }

@@ -12,9 +12,10 @@
 
 namespace fedpool::nbd_load {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, uri, seed, working_set_mib, aging_pass_count, duration_s, request_rate, read_percent,
-                                   zipf_theta, hot_fraction, connection_count, p99_ms, burst_period_s, burst_duty,
-                                   idle_fraction, block_sizes, max_in_flight_count, is_sparse, first_sparse_block)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, uri, seed, working_set_mib, aging_pass_count, duration_s, request_rate,
+                                   read_percent, zipf_theta, hot_fraction, connection_count, p99_ms, burst_period_s,
+                                   burst_duty, idle_fraction, block_sizes, max_in_flight_count, is_sparse,
+                                   first_sparse_block)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Window, request_count, on_time_count, success_count)
 
 namespace {

@@ -402,8 +402,7 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
   for (const proto::PoolStatus& pool :
        co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.requests_confirmation = true})) {
     if (pool.is_deleting()) continue;
-    const bool has_volume_ids = pool.volumes().empty() || pool.volumes(0).volume_id() != 0;
-    if (has_volume_ids && pool.is_confirmed() && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
+    if (pool.is_confirmed() && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
       std::ranges::move(make_volume_infos(pool), std::back_inserter(listing.volumes));
     } else {
       unconfirmed_names.push_back(pool.name());

@@ -39,7 +39,7 @@ struct VolumeInfo {
 VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
   const ExportName name{pool.name(), volume.name(),
                         make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
-  return {pool.name(), volume.name(), volume.size_bytes(), volume.volume_id() != 0 ? name.to_string() : ""};
+  return {pool.name(), volume.name(), volume.size_bytes(), name.to_string()};
 }
 
 struct VolumeDetails {
@@ -70,9 +70,6 @@ struct GatewayCredential {
 
 struct GatewayRevocation {
   size_t closed_link_count = 0;
-  std::set<std::string> unnamed_gateway_hosts;
-  // A gateway of version 0.3.0 may be idle on the host of the name, or on any host if no server knows the name.
-  bool may_be_unnamed = false;
   // These learn of the revocation by gossip once they are reachable.
   std::vector<std::string> silent_servers;
 };

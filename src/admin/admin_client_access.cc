@@ -36,38 +36,18 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
   request.set_name(gateway_name);
   request.set_generation(generation);
   GatewayRevocation result;
-  std::set<std::string> named_hosts;
-  std::set<std::string> connected_hosts;
-  std::set<std::string> idle_hosts;
-  Status status;
   co_await run_in_parallel(runtime_, servers->size(), kBroadcastWindowSize, [&](size_t index) -> Task<> {
     const proto::ServerRef& server = (*servers)[index].server();
     const auto response = co_await endpoint_.call(server.address(), request, kServerTimeout);
     if (response.ok()) {
       generation = std::max(generation, response->generation());
       result.closed_link_count += response->closed_link_count();
-      result.may_be_unnamed |= response->may_have_unnamed_gateway();
-      if (!response->gateway_host().empty()) named_hosts.insert(response->gateway_host());
-      connected_hosts.insert(response->connected_unnamed_hosts().begin(), response->connected_unnamed_hosts().end());
-      idle_hosts.insert(response->idle_unnamed_hosts().begin(), response->idle_unnamed_hosts().end());
-      result.unnamed_gateway_hosts.insert(response->unnamed_gateway_hosts().begin(),
-                                          response->unnamed_gateway_hosts().end());
-    } else if (absl::IsUnimplemented(response.status())) {
-      status = absl::FailedPreconditionError(fmt::format("server '{}' must be upgraded first", server.name()));
     } else {
       result.silent_servers.push_back(server.name());
     }
   });
-  FEDPOOL_CO_RETURN_IF_ERROR(status);
   if (result.silent_servers.size() == servers->size())
     co_return absl::UnavailableError("no server confirmed the change");
-  if (!named_hosts.empty() || result.closed_link_count > 0) {
-    result.may_be_unnamed =
-        std::ranges::any_of(named_hosts, [&](const std::string& host) { return idle_hosts.contains(host); });
-    std::erase_if(result.unnamed_gateway_hosts, [&](const std::string& host) {
-      return !named_hosts.contains(host) || !connected_hosts.contains(host);
-    });
-  }
   std::ranges::sort(result.silent_servers);
   co_return result;
 }
@@ -76,9 +56,9 @@ Task<Result<GatewayCredential>> AdminClient::issue_gateway_credential(std::strin
                                                                       rpc::ClusterSecret secret) {
   Result<uint32_t> generation = co_await get_gateway_generation(gateway_name, /*is_for_credential=*/true);
   if (!generation.ok()) co_return generation.status();
-  // The first server may have missed a revocation. The answers count even if a server of version 0.3.0 gives none.
+  // The first server may have missed a revocation.
   uint32_t highest_generation = 0;
-  (co_await broadcast_gateway_generation(gateway_name, highest_generation)).IgnoreError();
+  FEDPOOL_CO_RETURN_IF_ERROR((co_await broadcast_gateway_generation(gateway_name, highest_generation)).status());
   *generation = std::max(*generation, highest_generation);
   while (membership::is_revoked_generation(*generation)) {
     FEDPOOL_CO_RETURN_IF_ERROR((co_await broadcast_gateway_generation(gateway_name, ++*generation)).status());
@@ -92,7 +72,6 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
   // A second revocation suggests a credential that only a server outside the listing knows.
   const bool is_repeated = membership::is_revoked_generation(*generation);
   uint64_t closed_link_count = 0;
-  bool is_effective = false;
   // Repeats if the first server had missed a later credential, or if a silent server may know one.
   for (bool covers_silent_servers = false;;) {
     if (!membership::is_revoked_generation(*generation)) ++*generation;
@@ -105,22 +84,10 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
     }
     closed_link_count += result->closed_link_count;
     result->closed_link_count = closed_link_count;
-    is_effective =
-        (result->unnamed_gateway_hosts.empty() && !result->may_be_unnamed) || (is_effective && closed_link_count > 0);
     if ((is_repeated || !result->silent_servers.empty()) && !std::exchange(covers_silent_servers, true)) {
       *generation = membership::get_revocation_generation(*generation, runtime_.get_wall_time());
     } else if (membership::is_revoked_generation(*generation)) {
-      if (is_effective) co_return result;
-      if (result->unnamed_gateway_hosts.empty()) {
-        co_return absl::FailedPreconditionError(
-            fmt::format("the name '{}' is revoked, but that host may run an idle gateway of version 0.3.0; stop the "
-                        "host, or run `fedpool secret rotate`, which cuts off all of those",
-                        gateway_name));
-      }
-      co_return absl::FailedPreconditionError(
-          fmt::format("the name '{}' is revoked, but that does not cut off the gateways of version 0.3.0 at {}; stop "
-                      "or upgrade them",
-                      gateway_name, format_name_list(result->unnamed_gateway_hosts, kMaxListedNameCount)));
+      co_return result;
     }
   }
 }
@@ -139,11 +106,6 @@ Task<Status> AdminClient::check_secret_rollout(rpc::ClusterSecret secret) {
         fmt::format("rack '{}' does not answer this host, but other servers report it as running; if it has just "
                     "stopped, repeat the command",
                     rack.rack()));
-  }
-  if (secret.get_keys().size() == 1) {
-    // Version 0.3.0 cannot read a secret file with two keys, and does not serve this query either.
-    uint32_t generation = 0;
-    FEDPOOL_CO_RETURN_IF_ERROR((co_await broadcast_gateway_generation("any", generation)).status());
   }
   std::vector<uint32_t> expected_fingerprints;
   if (secret.get_keys().size() > 1)

@@ -53,9 +53,7 @@ uint64_t compute_metadata_shortfall(const std::vector<proto::RackSummary>& racks
                                     uint32_t max_copies) {
   std::vector<uint64_t> amounts;
   for (const proto::RackSummary& rack : racks) {
-    // Servers before version 0.4.1 report none.
-    if (get_usable_bytes(rack) > 0)
-      amounts.push_back(rack.used_metadata_bytes() > 0 ? rack.free_metadata_bytes() : lost_bytes);
+    if (get_usable_bytes(rack) > 0) amounts.push_back(rack.free_metadata_bytes());
   }
   if (max_copies == 0 || amounts.size() < max_copies) return 0;
   std::ranges::sort(amounts, std::greater());

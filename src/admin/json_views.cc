@@ -50,6 +50,8 @@ Json make_milliseconds(uint64_t microseconds) {
 
 Json make_json(const proto::ServerRecord& record) {
   const proto::ServerOffer& offer = record.offer();
+  const bool has_version = !offer.release().empty();
+  const Json protocol_versions = {{"min", offer.min_protocol_version()}, {"max", offer.max_protocol_version()}};
   return {{"name", record.server().name()},
           {"rack", record.server().rack()},
           {"state", membership::get_state_name(record)},
@@ -63,7 +65,9 @@ Json make_json(const proto::ServerRecord& record) {
           {"latency_ms", make_milliseconds(offer.latency_us())},
           {"scrub_percent", offer.scrub_percent()},
           {"scrub_completion_time_s",
-           offer.scrub_completion_time_s() != 0 ? Json(offer.scrub_completion_time_s()) : Json()}};
+           offer.scrub_completion_time_s() != 0 ? Json(offer.scrub_completion_time_s()) : Json()},
+          {"release", has_version ? Json(offer.release()) : Json()},
+          {"protocol_versions", has_version ? protocol_versions : Json()}};
 }
 
 Json make_json(const DrainStatus& status) {

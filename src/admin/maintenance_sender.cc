@@ -27,15 +27,6 @@ std::vector<std::vector<Address>> list_live_addresses_by_rack(const ServerRecord
 Task<Status> MaintenanceSender::fetch_windows() {
   const Status status = co_await send_request("", {}, 0s);
   previous_schedule_ = schedule_;
-  if (has_cluster_time_) co_return status;
-  // Servers of version 0.4.0 report windows only in their listings.
-  for (const proto::ServerRecord& record : selected_) {
-    proto::MaintenanceWindow window;
-    window.set_server_id(record.server().server_id());
-    window.set_start_time(1);
-    window.set_end_time(clock_.get_time() + record.maintenance_ms());
-    previous_schedule_.merge_window(window);
-  }
   co_return status;
 }
 
@@ -89,7 +80,7 @@ Task<Status> MaintenanceSender::send_request(std::string rack, ServerRecords ser
     if (!response.ok()) co_return;
     for (const proto::MaintenanceWindow& window : response->windows()) schedule_.merge_window(window);
     clock_.advance_to(response->time());
-    has_cluster_time_ |= response->time() != 0;
+    has_cluster_time_ = true;
   });
   co_return status;
 }

@@ -22,7 +22,6 @@ bool needs_resolution(const Request& request) {
   }
 }
 
-// Leaves `request` unchanged if the manager runs a version before 0.4.1.
 template <typename Request>
 Task<Status> resolve_names(rpc::Endpoint& endpoint, Address address, Request& request, Duration timeout) {
   proto::ResolveNamesRequest query;
@@ -30,7 +29,7 @@ Task<Status> resolve_names(rpc::Endpoint& endpoint, Address address, Request& re
   if constexpr (requires { request.volume_id(); }) query.set_volume_name(request.name());
   if constexpr (requires { request.key(); }) query.set_credential_identity(request.identity());
   const auto names = co_await endpoint.call(address, query, timeout);
-  if (!names.ok()) co_return absl::IsUnimplemented(names.status()) ? absl::OkStatus() : names.status();
+  if (!names.ok()) co_return names.status();
   if constexpr (requires { request.volume_id(); }) request.set_volume_id(names->volume_id());
   if constexpr (requires { request.key(); }) request.set_key(names->credential_key());
   if constexpr (requires { request.target_change_count(); })
@@ -38,27 +37,11 @@ Task<Status> resolve_names(rpc::Endpoint& endpoint, Address address, Request& re
   co_return absl::OkStatus();
 }
 
-// A manager of version 0.3.0 knows no attachments, and treats every deletion as forced.
-inline Task<Status> require_delete_guard(rpc::Endpoint& endpoint, Address address, uint64_t pool_id, Duration timeout) {
-  proto::ListAttachmentsRequest query;
-  query.set_pool_id(pool_id);
-  const Status status = (co_await endpoint.call(address, query, timeout)).status();
-  if (!absl::IsUnimplemented(status)) co_return status;
-  co_return absl::FailedPreconditionError(
-      "the pool's manager runs version 0.3.0, and cannot tell whether a volume is attached; upgrade the server at " +
-      address + ", or delete with --force");
-}
-
 // Stores the resolved names in `request`, for the further attempts.
 template <typename Request>
 Task<Result<typename Request::Response>> attempt_manager_call(Runtime& runtime, rpc::Endpoint& endpoint,
                                                               Address address, Request& request, Duration timeout) {
   const TimePoint deadline = runtime.get_time() + timeout;
-  if constexpr (requires { request.is_forced(); }) {
-    if (!request.is_forced()) {
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await require_delete_guard(endpoint, address, request.pool_id(), timeout));
-    }
-  }
   // An earlier attempt may have taken effect if the names are resolved already.
   const bool is_unresolved = needs_resolution(request);
   while (true) {

@@ -27,8 +27,6 @@ class StateMachine {
   [[nodiscard]] virtual std::string save_snapshot() const = 0;
   // For a server that is short of metadata space. It may omit what no command and no decision depends on.
   [[nodiscard]] virtual std::string save_minimal_snapshot() const { return save_snapshot(); }
-  // Converts a saved snapshot for another server. One that does not accept compact snapshots may run version 0.3.0.
-  virtual void export_snapshot(std::string& /*snapshot*/, bool /*is_compact*/) const {}
   // Replaces the whole state. It is the first call after construction.
   virtual void restore_snapshot(std::string_view snapshot) = 0;
 

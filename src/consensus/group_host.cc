@@ -187,7 +187,6 @@ class Host final : public GroupHost, private ReplicaOwner {
     GroupReplica* replica = find_replica(group_id);
     if (!response.ok() || replica == nullptr) co_return;
     if (response->has_free_metadata_bytes()) replica->record_free_bytes(recipient_id, response->free_metadata_bytes());
-    if (response->accepts_compact_snapshots()) replica->record_compact_reader(recipient_id);
     if (response->is_destroyed()) replica->discard_replica(true);
   }
 
@@ -202,7 +201,6 @@ class Host final : public GroupHost, private ReplicaOwner {
     }
     context_.monitor.report_contact(sender, Incarnation{request.sender_incarnation()});
     DeliverRequest::Response response;
-    response.set_accepts_compact_snapshots(true);
     response.set_is_destroyed(get_tombstone(group_id).is_destroyed());
     const proto::RaftMessage& message = request.message();
     if (GroupReplica* replica = find_replica(group_id)) {

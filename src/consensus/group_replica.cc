@@ -87,14 +87,6 @@ void GroupReplica::record_free_bytes(ServerId server_id, uint64_t free_bytes) {
                 [&](const auto& entry) { return !is_voter(node_.get_log().get_config(), entry.first); });
 }
 
-void GroupReplica::record_compact_reader(ServerId server_id) {
-  if (!compact_reader_ids_.insert(server_id).second) return;
-  std::erase_if(compact_reader_ids_, [&](ServerId reader_id) {
-    return !is_voter(node_.get_log().get_config(), reader_id) &&
-           !contains_server(node_.get_requested_voters(), reader_id);
-  });
-}
-
 uint64_t GroupReplica::get_local_free_bytes() const {
   const store::MetadataStore& metadata = context_.metadata;
   // The next compaction writes the whole snapshot and deletes the entries in one commit.
@@ -404,10 +396,6 @@ Task<> GroupReplica::flush_output(RaftOutput output) {
   }
   for (OutgoingMessage& message : output.messages) {
     message.recipient = peers_.get_current_reference(message.recipient);
-    if (message.message.append().has_snapshot()) {
-      state_machine_->export_snapshot(*message.message.mutable_append()->mutable_snapshot()->mutable_state(),
-                                      compact_reader_ids_.contains(get_server_id(message.recipient)));
-    }
     owner_.send_message(*this, std::move(message));
   }
   if (std::exchange(durable_commit_index_, output.commit_index) < output.commit_index) iteration_timer_.post();

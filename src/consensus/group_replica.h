@@ -49,7 +49,6 @@ class GroupReplica final : public Group {
   void handle_message(const proto::RaftMessage& message);
   void handle_evidence_change();
   void record_free_bytes(ServerId server_id, uint64_t free_bytes);
-  void record_compact_reader(ServerId server_id);
   // Returns false if this server still leads although another voter could.
   bool transfer_leadership();
 
@@ -146,7 +145,6 @@ class GroupReplica final : public Group {
   bool has_seen_leader_ = false;
   std::string notified_config_;
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
-  std::set<ServerId> compact_reader_ids_;  // The voters and learners that accept compact snapshots.
   std::set<std::string> awaited_servers_;
   std::optional<ReplicaOwner::StopReason> stop_reason_;
   LeadershipPtr leadership_;

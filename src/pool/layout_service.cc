@@ -4,7 +4,6 @@
 #include "pool/manager/layout_collection.h"
 #include "pool/state/layout_selection.h"
 #include "replication/config_relay.h"
-#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -50,7 +49,6 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
     }
     *response.mutable_layout() = select_parts(collection->value(), selection);
   }
-  if (!request.has_selection()) replication::expand_volumes(*response.mutable_layout()->mutable_volumes());
   if (response.layout().revision() > request.known_revision()) {
     for (proto::ShardConfig& config : *response.mutable_layout()->mutable_shards()) {
       replication::sign_config(server_.endpoint, config);

@@ -60,12 +60,6 @@ bool CommitState::is_awaiting_read(VersionedRange write) const {
          !aborts_any_block(write);
 }
 
-bool CommitState::has_read_only_deferral() const {
-  return std::ranges::any_of(aborted_writes_, [](const AbortedWrites& writes) {
-    return writes.has_deferred_blocks && is_read_only_epoch(writes.versions.through.epoch);
-  });
-}
-
 size_t CommitState::count_seal_records() const {
   return seals_.size() + aborted_writes_.size() - std::min(aborted_writes_.size(), kMaxAbortedWritesCount);
 }

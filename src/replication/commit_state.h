@@ -41,8 +41,6 @@ class CommitState {
   [[nodiscard]] bool may_be_deferred(Version version) const;
   // Whether `write` may be deferred, and no read has returned a lower version of any of its blocks.
   [[nodiscard]] bool is_awaiting_read(VersionedRange write) const;
-  // Whether a read-only epoch has deferred some blocks.
-  [[nodiscard]] bool has_read_only_deferral() const;
   // Whether `version` is a rewrite by a settlement that has aborted all of `write`. If it is still the version of those
   // blocks, no read can have returned `write` under its own version, and no tenant has overwritten it.
   [[nodiscard]] bool is_rewrite_after_abort(Version version, VersionedRange write) const;

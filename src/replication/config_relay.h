@@ -12,7 +12,7 @@ class Member;
 void sign_config(const rpc::Endpoint& endpoint, proto::ShardConfig& config);
 
 // Applies `config` if a server has signed it with a present secret. Otherwise fetches the configs of the servers that
-// it names, because the signature may precede a rotation, and a server before version 0.4.1 adds none.
+// it names, because the signature may precede a rotation.
 Task<> apply_relayed_config(Member& member, proto::ShardConfig config);
 
 }  // namespace fedpool::replication

@@ -87,11 +87,10 @@ void limit_history(proto::ShardConfig& config) {
     if (oldest == config.standbys().end()) break;
     config.mutable_standbys()->erase(oldest);
     config.set_has_dropped_member(true);
-    config.clear_full_history_number();
   }
   if (config.cancelled_moves_size() > kMaxCancelledMoveCount) {
     // A partial history has no use for the entry, whose list would then grow without bound.
-    if (!has_partial_history(config))
+    if (!config.has_dropped_member())
       merge_cancelled_moves(config.cancelled_moves(0), *config.mutable_cancelled_moves(1));
     config.mutable_cancelled_moves()->DeleteSubrange(0, 1);
   }
@@ -108,11 +107,6 @@ void record_cancelled_move(proto::ShardConfig& config) {
     move.add_next_replica_grant_ids(replica.grant_id());
     if (find_grant(config.replicas(), replica.grant_id()) != nullptr) continue;
     add_former_member(config, replica, ShardMember::DESTINATION);
-  }
-  // Members of version 0.3.0 would assume that every write has config.copies holders.
-  if (move.copies() < config.copies() && !config.has_dropped_member()) {
-    config.set_has_dropped_member(true);
-    config.set_full_history_number(config.number());
   }
   config.clear_next_replicas();
   config.clear_next_copies();
@@ -153,10 +147,6 @@ proto::ShardConfig make_initial_config(PoolId pool_id, uint32_t shard_index, con
 
 proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment) {
   if (has_learners(config)) config.set_learning_number(config.number() + increment);
-  // A higher increment stands for lost configs.
-  if (config.full_history_number() == config.number() && increment == 1) {
-    config.set_full_history_number(config.number() + 1);
-  }
   config.set_number(config.number() + increment);
   return config;
 }
@@ -212,22 +202,6 @@ proto::ShardConfig assume_reboot(proto::ShardConfig config, GrantId grant_id) {
     }
   });
   return config;
-}
-
-proto::ShardConfig assume_intact_survivor(proto::ShardConfig config, GrantId grant_id) {
-  update_members(config, [&](ShardMember& member) {
-    if (GrantId{member.grant_id()} == grant_id && member.disk_state_incarnation() != member.incarnation()) {
-      set_disk_state(member, ShardMember::INTACT);
-    }
-  });
-  return config;
-}
-
-void record_upgraded_members(proto::ShardConfig& config, const std::function<bool(const ShardMember&)>& is_upgraded) {
-  update_members(config, [&](ShardMember& member) {
-    // A former member may have accepted writes before its upgrade.
-    if (!is_former_member(config, member) && is_upgraded(member)) member.set_knows_former_role(true);
-  });
 }
 
 proto::ShardConfig request_comparison(proto::ShardConfig config) {
@@ -321,14 +295,10 @@ proto::ShardConfig complete_sync(proto::ShardConfig config) {
   if (config.is_standby_leaving()) config.mutable_standbys()->DeleteSubrange(0, 1);
   config.set_is_standby_leaving(false);
 
-  // With version 0.3.0 on a gateway and on a former member, a write under this very config may count on that member.
-  config.set_has_dropped_member(std::ranges::any_of(config.standbys(), [&](const ShardMember& member) {
-    return is_former_member(config, member) && !member.knows_former_role() && !is_removed(member);
-  }));
+  config.set_has_dropped_member(false);
   erase_members(*config.mutable_standbys(),
                 [&](const ShardMember& member) { return is_former_member(config, member); });
   config.clear_cancelled_moves();
-  config.clear_full_history_number();
   config.set_has_lost_majority(false);
   update_members(config, [](ShardMember& member) {
     if (!is_removed(member)) member.clear_disk_state();
@@ -339,8 +309,7 @@ proto::ShardConfig complete_sync(proto::ShardConfig config) {
   config.set_converged_number(config.number());
   config.set_no_standby_number(config.standbys().empty() ? config.number() : 0);
   config.set_is_standby_voter(can_standby_vote(config));
-  const uint64_t increment = config.has_dropped_member() ? 2 : 1;  // 2 leaves a sync pending.
-  return renew_config(std::move(config), increment);
+  return renew_config(std::move(config));
 }
 
 proto::ShardConfig drop_removed_replicas(proto::ShardConfig config) {

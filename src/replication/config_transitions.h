@@ -46,14 +46,6 @@ proto::ShardConfig record_replacement(proto::ShardConfig config, GrantId grant_i
 // Marks an intact disk as unverified. Does not change the number, so the result is only for local decisions.
 proto::ShardConfig assume_reboot(proto::ShardConfig config, GrantId grant_id);
 
-// Marks a disk as intact if the config has no record of it: a manager of version 0.3.0 makes the survivors of a removed
-// majority look rebooted. Does not change the number, so the result is only for local decisions.
-proto::ShardConfig assume_intact_survivor(proto::ShardConfig config, GrantId grant_id);
-
-// Sets ShardMember.knows_former_role. Does not change the number, so `config` must not be committed yet.
-void record_upgraded_members(proto::ShardConfig& config,
-                             const std::function<bool(const proto::ShardMember&)>& is_upgraded);
-
 // Lets the manager compare the digests of the members, so that equal replicas need no connections to each other. Does
 // not change the number, so `config` must not be committed yet. If the digests differ, renew_config() ends the
 // comparison.

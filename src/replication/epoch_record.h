@@ -10,8 +10,8 @@
 
 namespace fedpool::replication {
 
-// Returns the record of a grant that has acted under no config. A missing record does not show that, because version
-// 0.3.0 keeps none.
+// Returns the record of a grant that has acted under no config. A missing record does not show that, because a
+// grant may be older than these records.
 store::MetadataChange make_initial_epoch_record(GrantId grant_id);
 
 // The durable bound on a member's fences and synchronizations, from which it or a peer resumes after a reboot. It is

@@ -85,7 +85,7 @@ bool Member::merge_resumptions(const proto::Resumptions& reported) {
     log_warning("another copy of this disk has served shard_index={} of pool_id={:016x}; catching up from the peers",
                 get_config().shard_index(), to_number(pool_id_));
     index_.reset();
-    status_.synced_number = status_.learned_number = 0;
+    status_.synced_number = 0;
     install_config(std::make_shared<const ShardQuorum>(get_config()), false);
   }
   return true;
@@ -109,7 +109,6 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_r
   const proto::ShardConfig& config = quorum->get_config();
   const std::optional<size_t> index = quorum->find_member(grant_id_);
   const bool was_active = is_active();
-  was_current_ = was_active && (was_current_ || is_current());
   quorum_ = std::move(quorum);
   resumption_record_.drop_expired_entries(*quorum_);
   index_ = index;
@@ -163,9 +162,9 @@ uint64_t Member::get_resumption_token() const {
 
 // A comparison needs no synchronization. Another incarnation or a copy of this disk may have reported one.
 bool Member::is_convergence_excluded() const {
-  return is_active() && quorum_->get_next_replicas()[*index_] && status_.synced_number != config_number_ &&
-         !is_comparing(get_config()) && !needs_recovery_ &&
-         Incarnation{quorum_->get_members()[*index_]->incarnation()} == context_.incarnation;
+  return is_active() && quorum_->get_next_replicas()[*index_] &&
+         (status_.synced_number != config_number_ || has_learners(get_config())) && !is_comparing(get_config()) &&
+         !needs_recovery_ && Incarnation{quorum_->get_members()[*index_]->incarnation()} == context_.incarnation;
 }
 
 void Member::deactivate() {
@@ -177,11 +176,6 @@ bool Member::is_current() const {
   if (!is_active() || is_unverified()) return false;
   if (FEDPOOL_PLANTED_BUG("no_restart_merge") && quorum_->get_replicas()[*index_]) return true;
   return std::max(converged_number_, recovered_number_) >= joined_number_;
-}
-
-bool Member::is_intact_survivor() const {
-  return is_active() && get_config().has_lost_majority() && !resumption_record_.is_superseded() &&
-         (was_current_ || (context_.fences && context_.fences->is_disk_confirmed()));
 }
 
 void Member::mark_recovered() {
@@ -214,7 +208,7 @@ std::vector<VolumeId> Member::list_volumes_with_void_versions() const {
 void Member::mark_synced() {
   status_.lacks_seal_space = false;
   status_.hidden_range.reset();
-  (has_learners(get_config()) ? status_.learned_number : status_.synced_number) = get_config().number();
+  status_.synced_number = get_config().number();
   mark_recovered();
 }
 
@@ -387,17 +381,12 @@ ReplicaStatus Member::get_status() const {
     status.config_number = 0;
   }
   // A convergence would release copies in other racks.
-  if (is_in_other_rack_) status.synced_number = status.learned_number = status.seal_digest = 0;
+  if (is_in_other_rack_) status.synced_number = status.seal_digest = 0;
   status.is_current = is_current();
   status.is_superseded = resumption_record_.is_superseded();
   status.used_bytes = context_.store.get_used_bytes(grant_id_);
   suspect_blocks_.fill_status(status);
   if (unreadable_range_) status.hidden_range = unreadable_range_;
-  // A leaving member may have the only intact copy, and a manager of version 0.3.0 keeps no salvage source.
-  if (status.corrupt_block_count > 0 && has_config(status.synced_number) &&
-      (!get_config().next_replicas().empty() || quorum_->get_former_members().any())) {
-    status.learned_number = std::exchange(status.synced_number, 0);
-  }
   return status;
 }
 

@@ -108,15 +108,7 @@ class Member {
   }
   void mark_epoch_checked(uint64_t epoch) { checked_epoch_ = std::max(checked_epoch_, epoch); }
   [[nodiscard]] uint64_t get_resumption_token() const;
-  // `min_epoch` is the lowest epoch that the peer's resumption can start with.
-  void renew_resumption_token(uint64_t min_epoch) {
-    ++token_renewal_count_;
-    peer_min_epoch_ = std::max(peer_min_epoch_, min_epoch);
-  }
-  // Whether a rebooted peer has polled this member, which still grants the epochs from before that reboot.
-  [[nodiscard]] bool has_resuming_peer() const {
-    return std::max(min_epoch_, get_base_epoch(config_number_)) < peer_min_epoch_;
-  }
+  void renew_resumption_token() { ++token_renewal_count_; }
   // See StartSyncRequest.min_epoch.
   [[nodiscard]] uint64_t get_recovery_epoch() const { return is_unverified() ? min_epoch_ : 0; }
   ResumptionTokens& get_peer_tokens() { return peer_tokens_; }
@@ -145,8 +137,6 @@ class Member {
   // The member has resumed outside the rack in its config, so it must count as no copy.
   [[nodiscard]] bool is_in_other_rack() const { return is_in_other_rack_; }
   [[nodiscard]] bool is_current() const;
-  // Whether a majority is removed, and this process was current before or has a confirmed disk.
-  [[nodiscard]] bool is_intact_survivor() const;
   // Records that the replica has caught up under the present config, since its restart or creation.
   void mark_recovered();
   // Records that the replica has merged a sync quorum under the present config.
@@ -235,7 +225,6 @@ class Member {
   std::shared_ptr<const ShardQuorum> quorum_;
   std::optional<size_t> index_;
   bool is_deactivated_ = false;
-  bool was_current_ = false;  // Under an earlier config, and active ever since.
   // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
   bool is_standby_ = false;
   bool needs_recovery_ = false;
@@ -264,7 +253,6 @@ class Member {
   Condition released_;
   Condition void_versions_added_{context_.runtime};
   uint64_t token_renewal_count_ = 0;
-  uint64_t peer_min_epoch_ = 0;
   ResumptionTokens peer_tokens_;
   ResumptionRecord resumption_record_{context_.metadata, grant_id_};
   EpochRecord epoch_record_;

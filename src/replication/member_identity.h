@@ -12,9 +12,7 @@ inline bool is_suspended(const proto::ShardMember& member) { return member.incar
 
 // As continues_incarnation(), for the process that `member` names.
 inline bool continues_member(const proto::DiskEvidence& evidence, const proto::ShardMember& member) {
-  if (is_suspended(member)) return false;
-  return continues_incarnation(evidence, Incarnation{member.incarnation()}) ||
-         (!member.knows_former_role() && continues_incarnation(evidence, Incarnation{}));
+  return !is_suspended(member) && continues_incarnation(evidence, Incarnation{member.incarnation()});
 }
 
 }  // namespace fedpool::replication

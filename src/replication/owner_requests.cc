@@ -293,11 +293,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   VolumeState& state = member.get_volume_state(volume_id);
   member.merge_resumptions(request.resumptions());
-  if (!request.has_resumptions()) {
-    if (member.has_config(get_config_number(request.epoch())) && !member.check_generation(request.epoch())) {
-      co_return make_inactive_error(member.get_grant_id());
-    }
-  } else if (member.get_config_number() == request.config().number()) {
+  if (member.get_config_number() == request.config().number()) {
     state.requested_fence = {request.epoch(), request.owner_id()};
   }
   proto::FenceRequest::Response response;

@@ -23,10 +23,6 @@ Status validate_config(const proto::ShardConfig& config);
 [[nodiscard]] inline bool has_learners(const proto::ShardConfig& config) {
   return config.learning_number() == config.number();
 }
-// Whether the config may omit a holder or a quorum of a write since the last convergence.
-[[nodiscard]] inline bool has_partial_history(const proto::ShardConfig& config) {
-  return config.has_dropped_member() && config.full_history_number() != config.number();
-}
 // Returns what the config records about the disk of the incarnation that it names.
 proto::ShardMember::DiskState get_disk_state(const proto::ShardConfig& config, const proto::ShardMember& member);
 // Returns the number of racks in a write quorum.

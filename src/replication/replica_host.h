@@ -26,10 +26,8 @@ struct CorruptRange {
 struct ReplicaStatus {
   static constexpr size_t kMaxCorruptRanges = 16;
 
-  uint64_t config_number = 0;  // 0 until a config names this incarnation.
-  uint64_t synced_number = 0;  // The latest config under which this replica has synchronized. 0 on a standby.
-  // Replaces it where a manager of version 0.3.0 must not complete a move: with learners, or with corrupt blocks.
-  uint64_t learned_number = 0;
+  uint64_t config_number = 0;     // 0 until a config names this incarnation.
+  uint64_t synced_number = 0;     // The latest config under which this replica has synchronized. 0 on a standby.
   uint64_t read_only_number = 0;  // The config under which it grants only read-only epochs.
   bool is_current = false;        // Counts in read quorums.
   bool needs_sync = false;        // Asks for renew_config(): a standby has writes to hand off or space to free.

@@ -27,19 +27,10 @@ GrantId get_grant_id(const Request& request) {
   }
 }
 
-// It declares no name, and ignores ShardConfig.next_copies and the resumption tokens.
-bool is_gateway_of_version_0_3(const rpc::Link& link) { return link.get_peer_identity().name.empty(); }
-
-bool may_acknowledge_too_few_copies(const Member& member, const rpc::Link& link) {
-  return is_gateway_of_version_0_3(link) && member.is_active() && !member.get_config().next_replicas().empty() &&
-         std::cmp_less(member.get_config().next_replicas_size(), get_required_copies(member.get_config()));
-}
-
 // `kHandler` applies the request's config, so it gets only the number of one from a gateway.
 template <typename Request, auto kHandler>
 Task<Result<typename Request::Response>> serve_relay_request(Member& member, Request request, rpc::LinkPtr link) {
   const bool is_gateway = link->get_peer_identity().is_gateway;
-  const bool is_old_gateway = is_gateway_of_version_0_3(*link);
   if (is_gateway) {
     proto::ShardConfig config = std::exchange(*request.mutable_config(), {});
     request.mutable_config()->set_number(config.number());
@@ -50,11 +41,6 @@ Task<Result<typename Request::Response>> serve_relay_request(Member& member, Req
     response = co_await kHandler(member, std::move(request));
   } else {
     response = co_await kHandler(member, std::move(request), std::move(link));
-  }
-  if constexpr (requires { response->is_granted(); }) {
-    if (response.ok() && response->is_granted() && is_old_gateway && member.has_resuming_peer()) {
-      co_return make_inactive_error(member.get_grant_id());
-    }
   }
   if (is_gateway && response.ok() && response->has_newer_config()) {
     sign_config(member.get_context().endpoint, *response->mutable_newer_config());
@@ -202,9 +188,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     if ((request->header.flags & RequestHeader::kPolled) != 0) context_.runtime.record_polled_request();
     const bool is_ping = request->header.type == FrameType::kPing;
     MemberPtr member = is_ping ? nullptr : find_member(request->header.grant_id);
-    if (member && !(request->header.type == FrameType::kWrite && may_acknowledge_too_few_copies(*member, *link))) {
-      return tasks_.spawn(serve_frame(std::move(member), link, *std::move(request)));
-    }
+    if (member) return tasks_.spawn(serve_frame(std::move(member), link, *std::move(request)));
     send_reply(*link, {.status = is_ping ? ReplyStatus::kOk : ReplyStatus::kUnavailable,
                        .request_id = request->header.request_id});
   }

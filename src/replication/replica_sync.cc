@@ -37,7 +37,6 @@ class SyncPass {
       sources_.wait_for_space = [this] { return wait_for_space(); };
     }
     sources_.current[sources_.own_index] = member.is_current();
-    if (member.is_intact_survivor()) trust_survivor(member.get_grant_id());
     if (member.is_unverified()) sources_.mark_unverified(sources_.own_index);
   }
 
@@ -119,16 +118,11 @@ class SyncPass {
     sources_.quorum = std::make_shared<const ShardQuorum>(sources_.quorum->get_config(), std::move(relocations));
   }
 
-  void trust_survivor(GrantId grant_id) {
-    sources_.quorum = std::make_shared<ShardQuorum>(assume_intact_survivor(sources_.quorum->get_config(), grant_id));
-  }
-
   void add_source(size_t index, const proto::StartSyncRequest::Response& response) {
     if (response.has_newer_config()) return member_.apply_config(response.newer_config());
     const GrantId grant_id{sources_.quorum->get_members()[index]->grant_id()};
     has_new_token_ |= member_.get_peer_tokens().update_token(grant_id, response.resumption_token());
     has_new_token_ |= member_.merge_resumptions(response.resumptions());
-    if (response.is_intact_survivor()) trust_survivor(grant_id);
     if (response.is_unverified()) sources_.mark_unverified(index);
     sources_.members.set(index);
     sources_.fetch_weights[index] = response.fetch_weight();
@@ -178,15 +172,6 @@ Task<> sync_under_config(Member& member, uint64_t config_number, VerificationPro
   }
 }
 
-// A confirmed replica needs no recovery, but lacks the versions that were deferred while it was read-only.
-bool may_lack_deferred_versions(Member& member) {
-  return get_resumption_epoch(member.get_resumptions(), member.get_grant_id()) >
-             get_base_epoch(member.get_config_number()) &&
-         std::ranges::any_of(member.list_stored_volumes(), [&](VolumeId volume_id) {
-           return member.get_volume_state(volume_id).commit_state.has_read_only_deferral();
-         });
-}
-
 }  // namespace
 
 Task<> run_replica_sync(Member& member, Mutex& backfill_mutex) {
@@ -197,7 +182,7 @@ Task<> run_replica_sync(Member& member, Mutex& backfill_mutex) {
     TaskScope sync;
     if (member.is_active()) sync.spawn(run_hidden_block_check(member));
     if (member.is_active() && !member.is_standby() && !member.is_read_only() &&
-        (is_sync_pending(quorum->get_config()) || member.is_unverified() || may_lack_deferred_versions(member))) {
+        (is_sync_pending(quorum->get_config()) || member.is_unverified())) {
       sync.spawn(sync_under_config(member, quorum->get_config().number(), progress, backfill_mutex));
     }
     while (member.get_quorum() == quorum) co_await member.get_change_condition().wait();

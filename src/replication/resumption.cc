@@ -204,8 +204,7 @@ class Resumption {
     if (!response.ok()) co_return false;
     if (response->has_newer_config()) member_.apply_config(response->newer_config());
     member_.merge_resumptions(response->resumptions());
-    co_return !response->has_resumptions() ||
-        get_resumption_epoch(response->resumptions(), member_.get_grant_id()) >= own_epoch;
+    co_return get_resumption_epoch(response->resumptions(), member_.get_grant_id()) >= own_epoch;
   }
 
   // Returns whether the peer's address has changed.
@@ -290,10 +289,7 @@ Task<Result<proto::ExchangeEpochRequest::Response>> serve_exchange_epoch(Member&
   }
   EpochRecord& record = member.get_epoch_record();
   if (record.load_epoch() == 0) co_return response;
-  const uint64_t base_epoch = get_base_epoch(member.get_config_number());
-  member.renew_resumption_token(request.min_epoch() > base_epoch
-                                    ? request.min_epoch()
-                                    : get_next_generation(std::max(base_epoch, record.load_epoch())));
+  member.renew_resumption_token();
   if (request.min_epoch() != 0 && !FEDPOOL_PLANTED_BUG("resume_in_old_generation")) {
     member.refuse_epochs_through(request.min_epoch());
     co_await record.cover_epoch(request.min_epoch());

@@ -84,7 +84,6 @@ Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member,
   if (!member.has_config(request.config().number())) co_return make_inactive_error(member.get_grant_id());
   response.set_is_current(member.is_current());
   response.set_is_unverified(member.is_unverified());
-  response.set_is_intact_survivor(member.is_intact_survivor());
   response.set_resumption_token(member.get_resumption_token());
   attach_resumptions(response, member.get_resumptions());
   const shaper::DeviceHealth health = member.get_context().shaper.get_device_health();

@@ -33,14 +33,4 @@ void compact_volume(proto::VolumeLayout& volume) {
   }
 }
 
-void expand_volumes(google::protobuf::RepeatedPtrField<proto::VolumeLayout>& volumes) {
-  for (proto::VolumeLayout& volume : volumes) {
-    for (proto::VolumeSegment& segment : *volume.mutable_segments()) {
-      const std::vector<uint32_t> indices = list_shard_indices(segment);
-      segment.mutable_shard_indices()->Assign(indices.begin(), indices.end());
-      segment.clear_shard_bitmap();
-    }
-  }
-}
-
 }  // namespace fedpool::replication

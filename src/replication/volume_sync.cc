@@ -196,11 +196,7 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
     const bool is_only_on_leaving_members = remaining.any() && (remaining & ~extent.void_holders).none() &&
                                             (extent.is_undecided || !commit_state_.is_void(extent.version));
     const bool is_missing = find_extent(*local_extents, extent.blocks.begin).version < extent.version;
-    // A gateway of version 0.4.0 stores a deferred version again only if a majority has it.
-    const bool may_take_effect = extent.is_undecided && sources_.quorum->get_replicas()[sources_.own_index] &&
-                                 sources_.can_sync() && commit_state_.has_read_only_deferral() &&
-                                 commit_state_.is_awaiting_read({extent.version, extent.blocks});
-    if (((is_missing && extent.is_undecided && !may_take_effect) || is_only_on_leaving_members) && can_wait &&
+    if (((is_missing && extent.is_undecided) || is_only_on_leaving_members) && can_wait &&
         !FEDPOOL_PLANTED_BUG("copy_undecided_version")) {
       member_.report_hidden_blocks(volume_id_, extent.blocks);
       postponed_status_ = absl::UnavailableError(

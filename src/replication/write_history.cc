@@ -16,10 +16,7 @@ WriteHistory::WriteHistory(const ShardQuorum& quorum, uint64_t last_config_numbe
            quorum.select_members([&](const ShardMember& member) { return member.former_role() == role; });
   };
   replicas_ = quorum.get_replicas() | select_former(ShardMember::REPLICA);
-  // Servers and gateways of version 0.3.0 use any former member as a standby.
-  const MemberSet destinations =
-      select_former(ShardMember::DESTINATION) & quorum.select_members(&ShardMember::knows_former_role);
-  const MemberSet standbys = quorum.get_standbys() & ~replicas_ & ~destinations;
+  const MemberSet standbys = quorum.get_standbys() & ~replicas_ & ~select_former(ShardMember::DESTINATION);
   // A standby gains its vote only with a convergence, but may have lost it since.
   possible_voters_ = replicas_ | quorum.get_voters();
   const bool may_have_lost_vote = !config.is_standby_voter() && config.no_standby_number() != config.converged_number();
@@ -56,7 +53,7 @@ bool WriteHistory::may_form_majority(size_t member_index, MemberSet others) cons
 bool WriteHistory::may_be_only_holders(MemberSet members) const {
   if ((replicas_ & ~members).none()) return true;
   if (!may_be_majority(members)) return false;
-  return has_partial_history(quorum_.get_config()) || std::ranges::any_of(rules_, [&](const WriteRule& rule) {
+  return quorum_.get_config().has_dropped_member() || std::ranges::any_of(rules_, [&](const WriteRule& rule) {
            const MemberSet holders = members & rule.copy_holders;
            if (FEDPOOL_PLANTED_BUG("recovery_ignores_racks")) return holders.count() >= rule.copies;
            return count_possible_racks(holders) >= rule.copies;

@@ -1,6 +1,6 @@
 #include "rpc/datagram_authentication.h"
 
-#include "rpc/wire_version.h"
+#include "rpc/software_version.h"
 
 namespace fedpool::rpc {
 namespace {

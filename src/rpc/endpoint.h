@@ -15,6 +15,7 @@
 #include "rpc/cluster_secret.h"
 #include "rpc/connection_budget.h"
 #include "rpc/known_servers.h"
+#include "rpc/software_version.h"
 #include "runtime/condition.h"
 
 namespace fedpool::rpc {
@@ -38,6 +39,11 @@ struct PeerIdentity {
   std::optional<uint32_t> credential_generation;
   // The HTTP API of the gateway `name`, which may administer the cluster until that gateway is revoked.
   bool is_gateway_api = false;
+};
+
+struct LinkVersion {
+  SoftwareVersion peer;
+  uint16_t protocol_version = 0;  // The highest that both sides support.
 };
 
 struct LinkReview {
@@ -65,8 +71,8 @@ class Link {
   virtual Task<Duration> measure_queueing_delay(Duration /*limit*/) { co_return 0s; }
   [[nodiscard]] virtual const Address& get_peer_address() const = 0;
   [[nodiscard]] virtual const PeerIdentity& get_peer_identity() const = 0;
-  // Of the key that has authenticated the link.
-  [[nodiscard]] virtual uint32_t get_key_fingerprint() const { return 0; }
+  // All zero while connecting.
+  [[nodiscard]] virtual const LinkVersion& get_version() const = 0;
 };
 
 using LinkPtr = std::shared_ptr<Link>;

@@ -196,8 +196,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     return skip_handshake(std::move(client_end));
   }
 
-  static Task<Result<AuthenticatedStream>> skip_handshake(std::unique_ptr<Stream> stream) {
-    co_return AuthenticatedStream{std::move(stream)};
+  Task<Result<AuthenticatedStream>> skip_handshake(std::unique_ptr<Stream> stream) const {
+    co_return AuthenticatedStream{std::move(stream), {}, {options_.version, options_.version.max_protocol_version}};
   }
 
   void handle_data_frame(const LinkPtr& link, Frame frame) override {
@@ -241,9 +241,10 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     destination.expiry_timer->start_after(kDestinationLifetime);
   }
 
-  // An endpoint without a listener belongs to a command, which reports the error itself.
+  // A command reports the error itself.
   void log_link_close(const Status& error) {
-    if (absl::IsUnavailable(error) || listeners_.empty() || runtime_.get_time() < next_refusal_log_time_) {
+    const bool is_command = listeners_.empty() && !options_.identity.is_gateway;
+    if (absl::IsUnavailable(error) || is_command || runtime_.get_time() < next_refusal_log_time_) {
       return log_debug("link closed: {}", get_message(error));
     }
     next_refusal_log_time_ = runtime_.get_time() + kRefusalLogInterval;

@@ -43,10 +43,11 @@ struct EndpointOptions {
   const AccessPolicy* access_policy = nullptr;
   // Unless nullptr, review_links() adds the peers of the open outgoing links. Must outlive the endpoint.
   KnownServers* known_servers = nullptr;
+  SoftwareVersion version = get_program_version();
 };
 
 // Fails if listen_address cannot be bound. Calls to a peer with another secret fail with kUnauthenticated, and calls to
-// a peer with another wire version fail with kFailedPrecondition. Calls to a method that the peer does not serve fail
+// a peer without a common version fail with kFailedPrecondition. Calls to a method that the peer does not serve fail
 // with kUnimplemented. Registrations and calls must be destroyed before the endpoint; links may outlive it.
 Result<std::unique_ptr<Endpoint>> create_endpoint(Runtime& runtime, EndpointOptions options);
 

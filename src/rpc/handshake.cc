@@ -1,10 +1,7 @@
 #include "rpc/handshake.h"
 
-#include <fmt/core.h>
-
 #include <ranges>
 
-#include "rpc/wire_version.h"
 #include "runtime/condition.h"
 #include "runtime/tls_stream.h"
 
@@ -25,11 +22,13 @@ struct Preamble {
 
 struct Hello {
   Preamble preamble;
-  uint8_t uses_encryption = 0;
+  SoftwareVersion version;
+  uint16_t uses_encryption = 0;
   std::array<uint8_t, 12> nonce{};
   KeyHint key_hint{};  // Of the sender's primary key. If the client's matches no key, the server uses its primary one.
   Mac channel_binding{};
 };
+static_assert(std::has_unique_object_representations_v<Hello>);
 
 KeyHint compute_key_hint(const SecretKey& key, const Hello& hello) {
   KeyHint hint;
@@ -87,6 +86,7 @@ class Handshake final : private StreamHandler {
     // The binding is hashed with a public key: peers with different secrets must not mistake each other for a proxy.
     static const ClusterSecret public_key("");
     Hello hello{
+        .version = options_.version,
         .uses_encryption = options_.encrypts_local_links || !stream_->is_local() || options_.secret.get_subject(),
         .channel_binding = public_key.compute_mac("channel", {to_bytes(stream_->get_channel_binding())})};
     runtime_.fill_secure_random(hello.nonce);
@@ -113,18 +113,18 @@ class Handshake final : private StreamHandler {
     while (input_.size() < sizeof(Preamble)) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_stream());
     const auto preamble = input_.peek_value<Preamble>();
     if (preamble.magic != kMagic) co_return absl::FailedPreconditionError("the peer does not use the fedpool protocol");
-    if (preamble.wire_version != kWireVersion) {
-      co_return absl::FailedPreconditionError(fmt::format(
-          "the peer uses wire version {}, but this program supports version {}", preamble.wire_version, kWireVersion));
-    }
+    if (preamble.wire_version != kWireVersion)
+      co_return make_wire_version_error(options_.version, preamble.wire_version);
     while (input_.size() < sizeof(Hello)) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_stream());
     hello = input_.take_value<Hello>();
-    co_return absl::OkStatus();
+    const Result<uint16_t> protocol_version = negotiate_protocol_version(options_.version, hello.version);
+    version_ = {hello.version, protocol_version.value_or(0)};
+    co_return protocol_version.status();
   }
 
-  // Tells a client of another wire version which one this server supports.
+  // Tells an incompatible client the versions of this server. One of another wire version reads only the Preamble.
   Task<> send_refusal() {
-    stream_->write_copy(get_object_bytes(Preamble{}));
+    stream_->write_copy(get_object_bytes(Hello{.version = options_.version}));
     while (stream_->get_pending_write_bytes() > 0 && (co_await wait_for_stream()).ok()) {
     }
   }
@@ -147,7 +147,7 @@ class Handshake final : private StreamHandler {
   }
 
   Result<AuthenticatedStream> finish_tls(Result<std::unique_ptr<Stream>> stream) {
-    if (stream.ok()) return AuthenticatedStream{*std::move(stream), {}, key_fingerprint_, subject_};
+    if (stream.ok()) return AuthenticatedStream{*std::move(stream), {}, version_, key_fingerprint_, subject_};
     if (absl::IsUnauthenticated(stream.status())) return make_secret_mismatch_error();
     return absl::UnavailableError(stream.status().message());
   }
@@ -155,7 +155,7 @@ class Handshake final : private StreamHandler {
   Result<AuthenticatedStream> finish_plaintext() {
     FEDPOOL_RETURN_IF_ERROR(close_error_);
     stream_->set_reading(true);
-    return AuthenticatedStream{std::move(stream_), input_.take_bytes(input_.size()), key_fingerprint_};
+    return AuthenticatedStream{std::move(stream_), input_.take_bytes(input_.size()), version_, key_fingerprint_};
   }
 
   Task<Status> wait_for_stream() {
@@ -183,6 +183,7 @@ class Handshake final : private StreamHandler {
   TimePoint deadline_;
   Hello client_hello_;
   Hello server_hello_;
+  LinkVersion version_;
   ByteQueue input_;
   Status close_error_;
   Condition stream_event_;

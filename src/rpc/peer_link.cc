@@ -42,6 +42,7 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   const TimePoint start_time = scheduler_.get_time();
   Result<AuthenticatedStream> result = co_await connection;
   if (!result.ok()) co_return close(result.status().code(), get_message(result.status()));
+  version_ = result->version;
   key_fingerprint_ = result->key_fingerprint;
   if (const auto& subject = result->subject) {
     peer_identity_ = {.name = subject->name, .is_gateway = true, .credential_generation = subject->generation};

@@ -59,13 +59,14 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   [[nodiscard]] uint64_t get_link_id() const { return link_id_; }
   [[nodiscard]] const Address& get_peer_address() const override { return peer_address_; }
   [[nodiscard]] const PeerIdentity& get_peer_identity() const override { return peer_identity_; }
+  [[nodiscard]] const LinkVersion& get_version() const override { return version_; }
   // Has no effect on an identity that the handshake has proved.
   void set_declared_identity(PeerIdentity identity);
   // Whether the access policy has admitted get_peer_identity().
   [[nodiscard]] bool is_admitted() const { return is_admitted_; }
   void mark_admitted() { is_admitted_ = true; }
   // See AuthenticatedStream. 0 while connecting.
-  [[nodiscard]] uint32_t get_key_fingerprint() const override { return key_fingerprint_; }
+  [[nodiscard]] uint32_t get_key_fingerprint() const { return key_fingerprint_; }
   [[nodiscard]] bool is_outgoing() const { return role_ == HandshakeRole::kClient; }
   [[nodiscard]] const Status& get_close_error() const { return close_error_; }
   [[nodiscard]] bool is_established() const { return stream_ != nullptr; }
@@ -100,6 +101,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   Address peer_address_;
   uint64_t link_id_;
   PeerIdentity peer_identity_;
+  LinkVersion version_;
   bool is_admitted_ = false;
   uint32_t key_fingerprint_ = 0;
 

@@ -27,8 +27,6 @@ bool is_gateway_method(uint32_t method_id) {
   return is_data_path || is_lookup || is_monitoring;
 }
 
-bool is_link_open(const rpc::LinkPtr& link) { return link && !link->is_closed(); }
-
 }  // namespace
 
 Status ServerAccessPolicy::admit_peer(const rpc::PeerIdentity& peer) const {
@@ -45,36 +43,11 @@ Status ServerAccessPolicy::admit_request(const rpc::LinkPtr& link, uint32_t meth
   if (peer.is_gateway && !is_gateway_method(method_id)) {
     return absl::PermissionDeniedError("a gateway may not make this request, which needs the cluster secret");
   }
-  record_gateway_host(link, /*is_io_request=*/is_one_of<proto::FenceRequest, proto::ReportTrafficRequest>(method_id));
   if (const std::optional<std::string> change = describe_change(method_id, body, get_pool_name_)) {
     log_info("audit: caller={} address={} requests: {}", peer.name.empty() ? "unnamed" : peer.name,
              link->get_peer_address(), *change);
   }
   return absl::OkStatus();
-}
-
-void ServerAccessPolicy::record_gateway_host(const rpc::LinkPtr& link, bool is_io_request) const {
-  if (!is_io_request && !link->get_peer_identity().is_gateway && !link->get_peer_identity().is_gateway_api) return;
-  const std::string host = link->get_peer_address().substr(0, link->get_peer_address().rfind(':'));
-  const std::string& name = link->get_peer_identity().name;
-  if (name.empty()) {
-    unnamed_links_by_host_[host] = link;
-    handle_unnamed_gateway_(link->get_key_fingerprint());
-    return;
-  }
-  hosts_by_name_[name] = host;
-  const auto entry = unnamed_links_by_host_.find(host);
-  if (entry != unnamed_links_by_host_.end() && !is_link_open(entry->second.lock())) unnamed_links_by_host_.erase(entry);
-}
-
-void ServerAccessPolicy::add_gateway_hosts(const std::string& name,
-                                           proto::SetGatewayGenerationRequest::Response& response) const {
-  if (const auto known = hosts_by_name_.find(name); known != hosts_by_name_.end())
-    response.set_gateway_host(known->second);
-  for (const auto& [host, link] : unnamed_links_by_host_) {
-    response.add_unnamed_gateway_hosts(host);
-    if (is_link_open(link.lock())) response.add_connected_unnamed_hosts(host);
-  }
 }
 
 }  // namespace fedpool::server

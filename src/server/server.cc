@@ -9,11 +9,9 @@
 #include "pool/pool_service.h"
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
-#include "replication/volume_layout.h"
 #include "server/access_policy.h"
 #include "server/disk_witness.h"
 #include "server/name_guard.h"
-#include "server/unnamed_gateway_record.h"
 #include "shaper/store_pacing.h"
 
 namespace fedpool::server {
@@ -64,9 +62,6 @@ class StorageServer final : public Server {
         offer_timer_(runtime, [this] {
           reviewed_keys_ = options_.secret.get_keys();
           secondary_secret_peer_ = endpoint_->review_links().secondary_key_peer.substr(0, kMaxNameLength);
-          proto::SetGatewayGenerationRequest::Response hosts;
-          access_policy_.add_gateway_hosts("", hosts);
-          unnamed_gateways_->update_hosts(hosts);
           publish_offer();
         }) {}
 
@@ -87,7 +82,6 @@ class StorageServer final : public Server {
     FEDPOOL_CO_RETURN_IF_ERROR(runtime_.get_network().listen(options_.listen_address, [](auto&&...) {}).status());
     co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, options_.host_id,
                             options_.storage_checksum, incarnation_);
-    unnamed_gateways_.emplace(*store_, options_.secret, is_first_start_);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
@@ -136,7 +130,6 @@ class StorageServer final : public Server {
     const pool::PoolVoter* voter = pool_service_->find_voter(pool_id);
     if (voter == nullptr || voter->needs_recovery()) return std::nullopt;
     proto::PoolLayout layout = voter->make_layout();
-    replication::expand_volumes(*layout.mutable_volumes());
     layout.clear_shard_revision();
     return layout;
   }
@@ -153,7 +146,8 @@ class StorageServer final : public Server {
                                                                   .advertised_address = options_.advertised_address,
                                                                   .encrypts_local_links = options_.encrypts_local_links,
                                                                   .uses_unix_links = options_.uses_unix_links,
-                                                                  .access_policy = &access_policy_});
+                                                                  .access_policy = &access_policy_,
+                                                                  .version = options_.version});
     FEDPOOL_RETURN_IF_ERROR(endpoint.status());
     endpoint_ = *std::move(endpoint);
     replica_host_ =
@@ -226,9 +220,6 @@ class StorageServer final : public Server {
     proto::SetGatewayGenerationRequest::Response response;
     response.set_generation(membership_->get_gateway_generation(request.name()));
     response.set_closed_link_count(endpoint_->review_links().closed_count);
-    access_policy_.add_gateway_hosts(request.name(), response);
-    response.set_may_have_unnamed_gateway(unnamed_gateways_->has_accepted_key());
-    for (const std::string& host : unnamed_gateways_->get_idle_hosts()) response.add_idle_unnamed_hosts(host);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_->wait_for_cluster_save());
     co_return response;
   }
@@ -241,6 +232,9 @@ class StorageServer final : public Server {
   [[nodiscard]] proto::ServerOffer make_offer() const {
     const proto::Bid& bid = ledger_->get_totals();
     proto::ServerOffer offer;
+    offer.set_release(rpc::format_release(options_.version));
+    offer.set_min_protocol_version(options_.version.min_protocol_version);
+    offer.set_max_protocol_version(options_.version.max_protocol_version);
     if (ledger_->is_draining()) {
       offer.set_state(agent_->is_drained() ? proto::ServerOffer::DRAINED : proto::ServerOffer::DRAINING);
     }
@@ -291,12 +285,10 @@ class StorageServer final : public Server {
   std::vector<rpc::SecretKey> reviewed_keys_;  // The keys for which secondary_secret_peer_ was determined.
   ServerAccessPolicy access_policy_{
       [this](const std::string& name) { return membership_->get_gateway_generation(name); },
-      [this](PoolId pool_id) { return get_pool_name(pool_id); },
-      [this](uint32_t key_fingerprint) { unnamed_gateways_->add_key(key_fingerprint); }};
+      [this](PoolId pool_id) { return get_pool_name(pool_id); }};
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;
   bool is_first_start_ = false;
-  std::optional<UnnamedGatewayRecord> unnamed_gateways_;
   std::unique_ptr<rpc::Endpoint> endpoint_;
   std::unique_ptr<replication::ReplicaHost> replica_host_;
   std::optional<market::Ledger> ledger_;

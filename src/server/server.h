@@ -45,6 +45,7 @@ struct ServerOptions {
   // name. The caller must then destroy the server, and may do so inside the callback.
   std::function<void(const Status&)> handle_fatal_error;
   ComponentFactories factories;
+  rpc::SoftwareVersion version = rpc::get_program_version();
 };
 
 // One storage server: all modules on one device. Destroying it is equivalent to a crash, and needs no preparation.

@@ -13,7 +13,7 @@ import pytest
 
 from harness.cli import Cli, CommandError
 from harness.load import make_nbd_uri
-from harness.local_cluster import LocalCluster, run_local_cluster
+from harness.local_cluster import LocalCluster
 from harness.logs import wait_for_log_text
 from harness.nbd_clients import connect_libnbd
 from harness.ports import reserve_ports
@@ -182,13 +182,6 @@ def test_paused_processes_load_the_secret_after_missing_every_step(start_cluster
     wait_until(lambda: cluster.cli.list_servers()["server-3"]["state"] == "up", "server-3 to rejoin")
     with connect_libnbd(uri) as handle:
         handle.pwrite(b"a", 0)
-
-
-def test_rotation_is_refused_beside_version_0_3_0(binary: Path, get_release_binary: Callable[[str], Path]) -> None:
-    with run_local_cluster(get_release_binary("0.3.0"), 3, 3, "--uncapped", "--capacity=64MiB") as cluster:
-        cli = Cli(binary, cluster.cli.environment["FEDPOOL_JOIN"], cluster.directory / "secret")
-        with pytest.raises(CommandError, match=r"server-\d' must be upgraded"):
-            cli.run("secret", "rotate")
 
 
 @pytest.mark.parametrize("is_listed", [True, False])

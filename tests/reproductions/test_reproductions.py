@@ -10,7 +10,6 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -37,15 +36,12 @@ def test_each_listed_script_exists() -> None:
 @pytest.mark.reproduction
 @pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 @pytest.mark.parametrize("name", [pytest.param(name, marks=get_marks(name)) for name in SCRIPT_NAMES])
-def test_promise_holds(name: str, binary: Path, get_release_binary: Callable[[str], Path]) -> None:
+def test_promise_holds(name: str, binary: Path) -> None:
     script = DIRECTORY / f"{name}.py"
     if "/dev/fuse" in script.read_text() and not Path("/dev/fuse").exists():
         pytest.skip("the script needs /dev/fuse")
-    source = script.read_text()
-    old_version = "0.4.0" if "OLD_BINARY (0.4.0)" in source else "0.3.0"
-    binaries = [binary, get_release_binary(old_version)] if "OLD_BINARY" in source else [binary]
     command = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-    command += ["timeout", "--foreground", "--kill-after=20", str(TIMEOUT_S), sys.executable, script, *binaries]
+    command += ["timeout", "--foreground", "--kill-after=20", str(TIMEOUT_S), sys.executable, script, binary]
     environment = dict(os.environ, PYTHONPATH=str(DIRECTORY / "support"))
     # In the caller's session, a paused server would die of SIGHUP.
     with subprocess.Popen(command, env=environment, start_new_session=True) as process:

@@ -435,7 +435,7 @@ components:
     Server:
       type: object
       required: [name, rack, state, address, id, advertised, granted, used_bytes, latency_ms, scrub_percent,
-        scrub_completion_time_s]
+        scrub_completion_time_s, release, protocol_versions]
       properties:
         name: {type: string}
         rack: {type: string}
@@ -450,6 +450,15 @@ components:
         latency_ms: {type: number}
         scrub_percent: {type: integer, description: "Progress of the running scrub pass."}
         scrub_completion_time_s: {type: integer, format: int64, nullable: true, description: "Of the last pass; Unix time."}
+        release: {type: string, nullable: true, description: "Such as 0.5.0. Null if the server has not reported one."}
+        protocol_versions:
+          type: object
+          nullable: true
+          description: "Two programs can connect if their ranges overlap. Null together with release."
+          required: [min, max]
+          properties:
+            min: {type: integer}
+            max: {type: integer}
     Maintenance:
       type: object
       required: [duration_ms]

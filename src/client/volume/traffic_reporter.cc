@@ -150,7 +150,6 @@ Task<> TrafficReporter::deliver_report(proto::ReportTrafficRequest report) {
     co_return changed_.notify_all();
   }
   delivered_sequence_ = std::max(delivered_sequence_, report.sequence());
-  // A manager of version 0.4.0 reports no term, and would count the recorded reports again.
   if (std::exchange(term_, receipt->term()) < receipt->term()) add_undelivered_reports(std::exchange(unrecorded_, {}));
   for (UndeliveredReport& received : included)
     unrecorded_.emplace_back(std::move(received)).report.set_was_received(true);

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "replication/stored_config.h"
 #include "replication/volume_layout.h"
 #include "runtime/condition.h"
 
@@ -59,6 +60,7 @@ Message LayoutStore::load_message(const std::string& key) const {
   const std::optional<std::string> value = load_value(key);
   Message message;
   if (value && !message.ParseFromString(*value)) message.Clear();
+  if constexpr (std::is_same_v<Message, proto::ShardConfig>) replication::convert_stored_config(message);
   return message;
 }
 
@@ -69,7 +71,7 @@ void LayoutStore::save_catalog(proto::PoolLayout catalog) {
   for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
     const uint32_t volume_id = volume.volume_id();
     deleted_keys.erase(make_volume_key(pool_id, volume_id));
-    if (!volume.segments().empty()) save_volume(pool_id, volume);
+    save_volume(pool_id, volume);
     volume.Clear();
     volume.set_volume_id(volume_id);
   }

@@ -8,7 +8,6 @@
 #include "base/test_hooks.h"
 #include "consensus/voter_maintainer.h"
 #include "replication/epoch_record.h"
-#include "replication/volume_layout.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::pool {
@@ -376,7 +375,6 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
       *removals.add_servers() = std::move(server);
   }
   if (proto::LayoutPart part = load_part(pool_id, request.known_revision()); part.has_catalog()) {
-    if (!request.accepts_shard_bitmaps()) replication::expand_volumes(*part.mutable_catalog()->mutable_volumes());
     if (part.catalog().revision() <= request.known_revision()) part.clear_catalog();
     *response.mutable_part() = std::move(part);
   }

@@ -39,7 +39,6 @@ proto::CorruptRange to_message(const replication::CorruptRange& range) {
 void set_replica_status(proto::GrantReport& report, const replication::ReplicaStatus& status) {
   report.set_config_number(status.config_number);
   report.set_synced_number(status.synced_number);
-  report.set_learned_number(status.learned_number);
   report.set_read_only_number(status.read_only_number);
   report.set_is_current(status.is_current);
   report.set_needs_sync(status.needs_sync);
@@ -105,13 +104,12 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
   salvage_grant_ids_.clear();
   for (const uint64_t grant_id : update.salvage_grant_ids()) salvage_grant_ids_.insert(GrantId{grant_id});
   proto::LayoutPart& changes = *update.mutable_changes();
-  const bool has_base = update.base_catalog_revision() == 0 || update.base_catalog_revision() == catalog_revision_;
-  if (has_base && update.omits_unchanged_volumes()) {
+  if (update.base_catalog_revision() == 0) {
+    adopt_catalog(std::move(*changes.mutable_catalog()));
+  } else if (update.base_catalog_revision() == catalog_revision_) {
     const auto& deleted_ids = update.deleted_volume_ids();
     apply_catalog(
         context_.layout_store.save_catalog_changes(changes.catalog(), {deleted_ids.begin(), deleted_ids.end()}));
-  } else if (has_base) {
-    adopt_catalog(std::move(*changes.mutable_catalog()));
   }
   if (changes.has_roster()) context_.layout_store.save_roster(pool_id_, changes.roster());
   for (const proto::ShardConfig& config : changes.configs()) {
@@ -131,7 +129,6 @@ Task<> PoolMember::fetch_catalog_from(proto::ServerRef server) {
   proto::GetLayoutPartRequest request;
   request.set_pool_id(to_number(pool_id_));
   request.set_server_id(server.server_id());
-  request.set_accepts_shard_bitmaps(true);
   request.set_known_revision(catalog_revision_);
   const auto response = co_await context_.server.endpoint.call(server.address(), request);
   if (response.ok()) adopt_catalog(response->part().catalog());

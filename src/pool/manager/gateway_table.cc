@@ -29,12 +29,6 @@ proto::GatewaySession make_gateway_session(const proto::ReportTrafficRequest& re
   *session.mutable_connection_counts() = report.connection_counts();
   session.set_gateway_name(link.get_peer_identity().name);
   session.set_address(link.get_peer_address());
-  if (report.sequence() == 0) {
-    // Version 0.3.0 reports only traffic, which may be that of any volume.
-    session.set_session_id(report.gateway_id());
-    session.set_gateway_name("a gateway of 0.3.0 (any volume of the pool)");
-    (*session.mutable_connection_counts())[kAnyVolumeId] = 1;
-  }
   return session;
 }
 
@@ -48,8 +42,7 @@ bool GatewayTable::update_attachments(TimePoint now, const proto::GatewaySession
   if (session.sequence() < known.attachments.sequence()) return false;
   const bool is_changed = !has_same_volumes(session, known.attachments);
   if (link || session.sequence() > known.attachments.sequence()) {
-    // A session without sequence numbers reports no detachment, so it must expire while its link is open.
-    known.link = session.connection_counts().empty() || session.sequence() == 0 ? nullptr : link;
+    known.link = session.connection_counts().empty() ? nullptr : link;
   }
   // A relayed report shows that the gateway runs, and has no traffic figures.
   if (!link && session.sequence() > known.attachments.sequence()) known.has_requests = false;

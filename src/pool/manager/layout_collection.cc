@@ -167,7 +167,6 @@ class LayoutCollector {
     request.set_pool_id(result_.layout.pool_id());
     request.set_server_id(member.server_id());
     request.set_requests_report(requests_reports_);
-    request.set_accepts_shard_bitmaps(true);
     request.set_known_revision(result_.layout.revision());
     return request;
   }

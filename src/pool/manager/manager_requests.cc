@@ -59,7 +59,7 @@ std::set<uint32_t> list_source_shards(const ManagerContext& context, const proto
     const uint32_t index = entry.grant().shard_index();
     if (std::cmp_greater_equal(index, shards.size()) || !shards[index].has_config()) continue;
     const proto::ShardConfig& config = shards[index].config();
-    if (replication::has_partial_history(config) && !excludes_lost_move(request, config)) continue;
+    if (config.has_dropped_member() && !excludes_lost_move(request, config)) continue;
     const replication::ShardQuorum quorum(config);
     if (quorum.find_member(GrantId{entry.grant().grant_id()}) && needs_operator(quorum, context.observations))
       shard_indices.insert(index);

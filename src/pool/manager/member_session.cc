@@ -5,7 +5,6 @@
 #include "base/disk_evidence.h"
 #include "pool/reconciler/repair_deadline.h"
 #include "pool/reconciler/salvage_rules.h"
-#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -32,7 +31,7 @@ bool replace_report(proto::GrantReport& known, const proto::GrantReport& report)
 }
 
 bool has_same_state(const MemberView& view, const proto::MemberReport& report) {
-  const uint64_t confirmation_id = view.disk_evidence ? get_confirmation_id(*view.disk_evidence) : 0;
+  const uint64_t confirmation_id = get_confirmation_id(view.disk_evidence);
   return view.has_report && view.is_draining == report.is_draining() && view.is_slow == report.is_slow() &&
          confirmation_id == get_confirmation_id(report.disk_evidence());
 }
@@ -145,7 +144,7 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   if (report.has_free_metadata_bytes()) view_.free_metadata_bytes = report.free_metadata_bytes();
   view_.unsold_bytes = report.unsold_bytes();
   view_.lacks_granted_space = report.lacks_granted_space();
-  view_.disk_evidence = report.has_disk_evidence() ? std::optional(report.disk_evidence()) : std::nullopt;
+  view_.disk_evidence = report.disk_evidence();
   apply_grant_reports(report);
   notify_change();
 }
@@ -279,27 +278,17 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
 void MemberSession::add_catalog(proto::UpdateMemberRequest& request, uint64_t base_revision) const {
   const ReplicatedState& state = context_.state;
   proto::PoolLayout& catalog = *request.mutable_changes()->mutable_catalog();
-  const bool is_version_0_3 = !view_.disk_evidence;
   const std::optional<std::set<VolumeId>> changed_ids = state.list_changed_volumes(base_revision);
   catalog = changed_ids ? state.make_catalog({}) : state.make_catalog();
-  if (changed_ids) request.set_base_catalog_revision(base_revision);
-  if (changed_ids && is_version_0_3) {
-    for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
-      proto::VolumeLayout& entry = *catalog.add_volumes();
-      entry.set_volume_id(volume.volume_id());
-      if (changed_ids->contains(VolumeId{volume.volume_id()})) entry = volume;
-    }
-  } else if (changed_ids) {
-    request.set_omits_unchanged_volumes(true);
-    for (const VolumeId volume_id : *changed_ids) {
-      if (const proto::VolumeLayout* volume = state.find_volume(volume_id)) {
-        *catalog.add_volumes() = *volume;
-      } else {
-        request.add_deleted_volume_ids(to_number(volume_id));
-      }
+  if (!changed_ids) return;
+  request.set_base_catalog_revision(base_revision);
+  for (const VolumeId volume_id : *changed_ids) {
+    if (const proto::VolumeLayout* volume = state.find_volume(volume_id)) {
+      *catalog.add_volumes() = *volume;
+    } else {
+      request.add_deleted_volume_ids(to_number(volume_id));
     }
   }
-  if (is_version_0_3) replication::expand_volumes(*catalog.mutable_volumes());
 }
 
 void MemberSession::add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const {

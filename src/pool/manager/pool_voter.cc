@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "pool/manager/pool_status.h"
-#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -56,16 +55,6 @@ std::string PoolVoter::save_minimal_snapshot() const {
   proto::PoolSnapshot snapshot = state_.get_snapshot();
   snapshot.mutable_events()->DeleteSubrange(0, std::max(0, snapshot.events_size() - kMinEventCount));
   return snapshot.SerializeAsString();
-}
-
-void PoolVoter::export_snapshot(std::string& snapshot, bool is_compact) const {
-  proto::PoolSnapshot parsed = parse_snapshot(snapshot);
-  if (is_compact) {
-    std::ranges::for_each(*parsed.mutable_volumes(), replication::compact_volume);
-  } else {
-    replication::expand_volumes(*parsed.mutable_volumes());
-  }
-  parsed.SerializeToString(&snapshot);
 }
 
 void PoolVoter::restore_snapshot(std::string_view snapshot) { state_ = ReplicatedState(parse_snapshot(snapshot)); }

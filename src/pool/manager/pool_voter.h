@@ -20,7 +20,6 @@ class PoolVoter final : public consensus::StateMachine {
   Result<std::string> apply_command(std::string_view command) override;
   [[nodiscard]] std::string save_snapshot() const override { return state_.get_snapshot().SerializeAsString(); }
   [[nodiscard]] std::string save_minimal_snapshot() const override;
-  void export_snapshot(std::string& snapshot, bool is_compact) const override;
   void restore_snapshot(std::string_view snapshot) override;
   void start_leading(uint64_t term) override;
   void stop_leading() override { manager_.reset(); }

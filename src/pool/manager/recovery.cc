@@ -130,7 +130,6 @@ void add_volume_changes(const ReplicatedState& state, const proto::PoolLayout& c
   for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
     if (!retained_ids.contains(volume.volume_id())) command.add_deleted_volume_ids(volume.volume_id());
   }
-  replication::expand_volumes(*command.mutable_volumes());
 }
 
 // Returns the number of racks in which removed servers may have stored writes under a config that a member with
@@ -173,7 +172,6 @@ void mark_outdated_configs(const ServerContext& server, uint32_t min_target_copi
     };
     if (quorum.select_members(excludes_lost_writes).any()) continue;
     config.set_has_dropped_member(true);
-    config.clear_full_history_number();
   }
 }
 

@@ -90,12 +90,6 @@ void add_outage(proto::PoolStatus& status, proto::PoolState state, const Outage&
              fmt::format("{} of {} shards {}; {}{}", outage.shard_count, status.shard_count(), effect, cause, remedy));
 }
 
-// Version 0.3.0 answers without a report.
-bool has_all_reports(const CollectedLayout& collected) {
-  return std::ranges::all_of(collected.members,
-                             [&](ServerId server_id) { return collected.reports.contains(server_id); });
-}
-
 // `unlocated_count` further shards have no config in `collected`.
 void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, size_t unlocated_count = 0) {
   Observations observations;
@@ -129,14 +123,13 @@ Task<> inspect_shards(const ServerContext& server, proto::PoolLayout layout, pro
   if (FEDPOOL_PLANTED_BUG("pool.status_skips_inspection")) co_return;
   const CollectedLayout collected =
       co_await collect_layout_and_reports(server, std::move(layout), {}, kInspectionTimeout);
-  if (has_all_reports(collected)) add_outages(status, collected);
+  add_outages(status, collected);
 }
 
 Task<Result<proto::PoolStatus>> inspect_shards_as_member(const ServerContext& server, proto::LayoutPart part) {
   part.mutable_catalog()->mutable_shards()->Swap(part.mutable_configs());
   CollectedLayout collected =
       co_await collect_layout_and_reports(server, part.catalog(), part.roster(), kInspectionTimeout);
-  if (!has_all_reports(collected)) co_return absl::UnavailableError("a member has sent no report");
   for (const proto::ShardConfig& config : collected.layout.shards())
     collected.unlocated_shards.erase(config.shard_index());
   proto::PoolStatus status;

@@ -6,7 +6,6 @@
 #include "base/test_hooks.h"
 #include "pool/reconciler/shard_availability.h"
 #include "pool/reconciler/shard_rules.h"
-#include "replication/write_history.h"
 
 namespace fedpool::pool {
 namespace {
@@ -23,12 +22,12 @@ ShardMember::DiskState observe_disk(const Observations& observations, const Shar
   if (!view.is_reachable() || view.is_busy) return recorded;
   const proto::GrantReport* report = observations.find_report(member.server(), GrantId{member.grant_id()});
   if (report == nullptr || report->is_superseded()) return ShardMember::OLD;
-  if (recorded != ShardMember::UNVERIFIED || report->is_current() || !view.disk_evidence ||
+  if (recorded != ShardMember::UNVERIFIED || report->is_current() ||
       view.peer.incarnation != Incarnation{member.incarnation()}) {
     return recorded;
   }
-  if (view.disk_evidence->is_rolled_back()) return ShardMember::OLD;
-  const uint64_t confirmation_id = get_confirmation_id(*view.disk_evidence);
+  if (view.disk_evidence.is_rolled_back()) return ShardMember::OLD;
+  const uint64_t confirmation_id = get_confirmation_id(view.disk_evidence);
   return confirmation_id != 0 && confirmation_id != member.outdated_confirmation_id() ? ShardMember::INTACT : recorded;
 }
 
@@ -73,21 +72,6 @@ void restore_dropped_members(ShardEditor& editor) {
   }
 }
 
-// A survivor of version 0.3.0 waits for every member that the config names. It may omit the removed ones once the
-// others are known to have every write.
-void maybe_unblock_outdated_survivors(ShardEditor& editor) {
-  if (!editor.get_config().has_lost_majority()) return;
-  const Observations& observations = editor.get_observations();
-  const ShardQuorum quorum(editor.get_config());
-  if (std::ranges::all_of(quorum.get_config().replicas(), &ShardMember::knows_former_role) ||
-      quorum.select_by_disk_state(ShardMember::REMOVED).none() ||
-      !replication::WriteHistory(quorum).is_recovery_quorum(observations.select_usable(quorum),
-                                                            observations.select_current(quorum))) {
-    return;
-  }
-  if (auto config = replication::accept_loss(editor.get_config())) editor.set_config(*std::move(config));
-}
-
 // The acceptance ends without effect if the removed servers return first, since they serve and acknowledge writes
 // again.
 void apply_accepted_loss(ShardEditor& editor) {
@@ -128,7 +112,6 @@ void record_disk_states(ShardEditor& editor) {
 
 void handle_losses(ShardEditor& editor) {
   maybe_drop_removed_replicas(editor);
-  maybe_unblock_outdated_survivors(editor);
   if (editor.get_shard().is_loss_accepted() || FEDPOOL_PLANTED_BUG("pool.removal_accepts_loss")) {
     apply_accepted_loss(editor);
   }

@@ -35,7 +35,7 @@ struct MemberView {
   bool is_slow = false;
   bool is_stopping = false;
   bool lacks_granted_space = false;
-  std::optional<proto::DiskEvidence> disk_evidence;  // Version 0.3.0 reports none.
+  proto::DiskEvidence disk_evidence;
   std::map<GrantId, proto::GrantReport> grants;
   // Awards or releases are in progress, so `grants` may not show their effect yet.
   bool is_busy = false;

@@ -189,14 +189,6 @@ void record_move_start(ShardEditor& editor, const MovePlan& plan) {
   }
 }
 
-// A member of version 0.3.0 would let a manager of that version complete the move without a promotion.
-bool should_start_with_learners(const ShardEditor& editor) {
-  const auto is_outdated = [](const auto& entry) { return entry.second.has_report && !entry.second.disk_evidence; };
-  return !list_new_replicas(editor.get_shard()).empty() &&
-         std::ranges::none_of(editor.get_observations().members, is_outdated) &&
-         !FEDPOOL_PLANTED_BUG("pool.destination_votes_at_once");
-}
-
 void start_move(ShardEditor& editor) {
   // A standby must join in the same config as the replica that displaces its predecessor. Otherwise one silent replica
   // would block writes until the next config, and for a whole election if it is the manager.
@@ -217,7 +209,9 @@ void start_move(ShardEditor& editor) {
   if (is_moving(shard)) FEDPOOL_COVER("pool.change_move");
   const uint64_t copied_bytes = editor.get_observations().count_copied_bytes(shard);
   editor.set_config(replication::begin_move(shard.config(), editor.make_members(plan.replicas), min_copies));
-  if (should_start_with_learners(editor)) editor.set_config(replication::make_learners(editor.get_config()));
+  if (!list_new_replicas(editor.get_shard()).empty() && !FEDPOOL_PLANTED_BUG("pool.destination_votes_at_once")) {
+    editor.set_config(replication::make_learners(editor.get_config()));
+  }
   editor.set_move_cause(cause);
   // The end of the move counts only the destinations that remain.
   const uint64_t remaining_bytes = editor.get_observations().count_copied_bytes(editor.get_shard());

@@ -8,7 +8,7 @@
 
 namespace fedpool::pool {
 
-// The required_converged_number of a salvage source. It makes a manager of version 0.3.0 keep the grant too.
+// The required_converged_number of a salvage source.
 inline constexpr uint64_t kSalvageConvergedNumber = UINT64_MAX;
 
 bool is_salvage_source(const proto::ShardRecord& shard, const Observations& observations,

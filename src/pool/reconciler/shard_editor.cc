@@ -159,10 +159,6 @@ replication::MemberList ShardEditor::make_members(const RecordList& records) con
 
 void ShardEditor::set_config(proto::ShardConfig config) {
   if (get_shard().has_config()) replication::check_transition(get_config(), config, get_state().get_target().copies());
-  replication::record_upgraded_members(config, [&](const proto::ShardMember& member) {
-    const MemberView& view = context_.observations.members.at(get_server_id(member.server()));
-    return view.has_report && view.disk_evidence && view.peer.incarnation == Incarnation{member.incarnation()};
-  });
   const replication::ShardQuorum quorum(config);
   proto::ShardRecord& shard = edit_shard();
   *shard.mutable_config() = std::move(config);

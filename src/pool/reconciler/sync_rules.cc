@@ -22,15 +22,14 @@ const MemberView& get_member_view(const ShardEditor& editor, const proto::ShardM
 
 bool has_writes_of(const MemberView& view, const proto::ShardMember& member) {
   return FEDPOOL_PLANTED_BUG("pool.trust_every_restart") ||
-         (view.disk_evidence && replication::continues_member(*view.disk_evidence, member) &&
+         (replication::continues_member(view.disk_evidence, member) &&
           !FEDPOOL_PLANTED_BUG("pool.ignore_disk_evidence"));
 }
 
 // Whether the process of `view` may run on a copy of the disk, while the original runs at the address of `member`.
 bool may_be_clone(const MemberView& view, const proto::ShardMember& member) {
   // A confirmation asserts that the disk is no copy, although its storage reports another identity.
-  const bool is_same_copy = has_same_disk_copy(view.peer.server, member.server()) ||
-                            (view.disk_evidence && view.disk_evidence->is_confirmed());
+  const bool is_same_copy = has_same_disk_copy(view.peer.server, member.server()) || view.disk_evidence.is_confirmed();
   return (!is_same_copy || !has_same_address_and_host(view.peer.server, member.server())) &&
          view.peer.incarnation != Incarnation{member.incarnation()} && !has_writes_of(view, member);
 }
@@ -59,7 +58,7 @@ bool may_original_serve(const ShardEditor& editor, const proto::ShardMember& mem
                                                              uninformed);
 }
 
-// A manager of version 0.4.0 admits a server without these.
+// A config may have been stored without these.
 bool lacks_identifiers(const proto::ServerRef& recorded, const proto::ServerRef& reported) {
   return (recorded.host_id() == 0 && reported.host_id() != 0) ||
          (recorded.disk_copy_id() == 0 && reported.disk_copy_id() != 0);
@@ -118,7 +117,7 @@ bool is_renewal_due(const ShardEditor& editor) {
 
 uint64_t get_synced_number(const ShardEditor& editor, GrantId grant_id) {
   const proto::GrantReport* report = editor.get_observations().find_report(get_record(editor.get_shard(), grant_id));
-  return report == nullptr ? 0 : std::max(report->synced_number(), report->learned_number());
+  return report == nullptr ? 0 : report->synced_number();
 }
 
 uint64_t record_copied_bytes(ShardEditor& editor) {
@@ -238,7 +237,7 @@ void admit_members(ShardEditor& editor) {
     FEDPOOL_COVER("pool.rejoin");
     editor.set_config(replication::rejoin_server(editor.get_config(), view.peer.server, view.peer.incarnation,
                                                  std::bind_front(has_writes_of, std::cref(view)),
-                                                 view.disk_evidence ? get_confirmation_id(*view.disk_evidence) : 0));
+                                                 get_confirmation_id(view.disk_evidence)));
   }
   if (should_compare_members(editor, committed_number)) {
     editor.set_config(replication::request_comparison(editor.get_config()));

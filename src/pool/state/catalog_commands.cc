@@ -114,8 +114,7 @@ Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume
     *command.mutable_plan() = plan_shards(state.get_target().capacity_bytes(), count_planned_shards(state.get_plan()),
                                           std::move(allocated_bytes));
   }
-  *command.add_volumes() = std::move(volume);
-  replication::expand_volumes(*command.mutable_volumes());
+  replication::compact_volume(*command.add_volumes() = std::move(volume));
   return absl::OkStatus();
 }
 

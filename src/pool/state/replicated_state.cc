@@ -9,6 +9,7 @@
 #include "market/demand.h"
 #include "pool/state/slo_history.h"
 #include "pool/state/volume_allocation.h"
+#include "replication/stored_config.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::pool {
@@ -20,6 +21,10 @@ constexpr size_t kMaxVolumeChangeCount = 256;
 auto find_volume_position(auto& volumes, uint32_t volume_id) {
   return std::partition_point(volumes.begin(), volumes.end(),
                               [&](const proto::VolumeLayout& volume) { return volume.volume_id() < volume_id; });
+}
+
+void convert_stored_shard(proto::ShardRecord& shard) {
+  if (shard.has_config()) replication::convert_stored_config(*shard.mutable_config());
 }
 
 void add_counters(proto::PoolCounters& total, const proto::PoolCounters& added) {
@@ -42,6 +47,7 @@ ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
     add_allocated_bytes(volume, allocated_bytes_);
     replication::compact_volume(volume);
   }
+  std::ranges::for_each(*snapshot_.mutable_shards(), convert_stored_shard);
 }
 
 Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
@@ -82,7 +88,7 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
 void ReplicatedState::apply_shard(const proto::ShardRecord& shard) {
   proto::ShardRecord& stored = snapshot_.mutable_shards()->at(static_cast<int>(shard.shard_index()));
   const bool is_config_changed = stored.config().number() != shard.config().number();
-  stored = shard;
+  convert_stored_shard(stored = shard);
   if (!is_config_changed) return;
   stored.set_config_revision(snapshot_.revision());
   snapshot_.set_layout_revision(snapshot_.revision());

@@ -12,7 +12,6 @@ import nbd
 import loopback_fleet
 from loopback_fleet import BINARY, log_message, wait_until
 
-OLD_BINARY = os.path.abspath(sys.argv[2]) if len(sys.argv) > 2 else None
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 BLOCK_BYTES = 4096
 

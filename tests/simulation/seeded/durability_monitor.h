@@ -9,7 +9,7 @@
 
 namespace fedpool::simulation {
 
-// Makes every server store its writes as one of version 0.4.0, or one without free blocks, does.
+// Makes every server store its writes as one without free blocks does.
 inline bool are_writes_irreversible = false;
 
 // A write that a store has reported as durable.

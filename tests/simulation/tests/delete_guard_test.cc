@@ -4,7 +4,6 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "admin/manager_attempt.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -119,41 +118,6 @@ TEST_F(DeleteGuard, NewManagerListsAllAttachmentsOrNone) {
   cluster_.get_network().heal(partition_id);
   cluster_.advance_time(10s);
   EXPECT_EQ(get_attachments().value().size(), 2);
-}
-
-TEST(UnguardedManager, GetsOnlyForcedDeletions) {
-  Simulation simulation(1);
-  SimulatedProcess& process = simulation.add_process("manager");
-  const rpc::ClusterSecret secret("secret of a simulated cluster");
-  const auto manager = rpc::create_endpoint(process, {.secret = secret, .listen_address = "manager:1"}).value();
-  const auto client = rpc::create_endpoint(process, {.secret = secret}).value();
-  size_t deletion_count = 0;
-  const rpc::Registration method = manager->serve<proto::DeleteVolumeRequest>(
-      [&](proto::DeleteVolumeRequest) -> Task<Result<proto::DeleteVolumeRequest::Response>> {
-        ++deletion_count;
-        co_return proto::DeleteVolumeRequest::Response();
-      });
-  proto::DeleteVolumeRequest request;
-  const auto send_request = [&] {
-    return simulation.run_task(admin::attempt_manager_call(process, *client, "manager:1", request, 5s)).status();
-  };
-  EXPECT_THAT(send_request(), has_error(StatusCode::kFailedPrecondition, "--force"));
-  request.set_is_forced(true);
-  EXPECT_OK(send_request());
-  EXPECT_EQ(deletion_count, 1);
-}
-
-TEST_F(DeleteGuard, CoversTheTrafficOfAGatewayThatReportsNoAttachments) {
-  proto::ReportTrafficRequest report;
-  report.set_pool_id(to_number(pool_id_));
-  report.set_gateway_id(1);
-  report.set_write_count(1);
-  ASSERT_OK(cluster_.run_task(
-      cluster_.get_admin_endpoint().call(cluster_.find_manager(pool_id_)->get_options().listen_address, report)));
-  EXPECT_THAT(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)),
-              has_error(absl::StatusCode::kFailedPrecondition, "a gateway of 0.3.0"));
-  cluster_.advance_time(35s);
-  EXPECT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)));
 }
 
 }  // namespace

@@ -31,16 +31,14 @@ class DiskCopyTest : public testing::Test {
     for (const auto& standby : config_.standbys()) standby_ = &cluster_.get_server(standby.server().name());
   }
 
-  // As another gateway that knows of no resumption. One of version 0.4.0 omits the field.
-  Result<proto::FenceRequest::Response> send_fence(const proto::ShardMember& member, uint64_t epoch,
-                                                   bool has_resumptions) {
+  // As another gateway that knows of no resumption.
+  Result<proto::FenceRequest::Response> send_fence(const proto::ShardMember& member, uint64_t epoch) {
     proto::FenceRequest request;
     request.set_grant_id(member.grant_id());
     *request.mutable_config() = config_;
     request.set_volume_id(1);
     request.set_epoch(epoch);
     request.set_owner_id(1);
-    if (has_resumptions) request.mutable_resumptions();
     return cluster_.run_task(cluster_.get_admin_endpoint().call(member.server().address(), request));
   }
 
@@ -49,24 +47,6 @@ class DiskCopyTest : public testing::Test {
     reboot_server(*replicas_[0]);
     ASSERT_TRUE(cluster_.wait_until([&] { return replicas_[0]->is_serving(); }, 5s));
     ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
-  }
-
-  // Whether the first two replicas grant the same epoch to a gateway of version 0.4.0.
-  bool can_old_gateway_fence() {
-    uint64_t epoch = replication::get_base_epoch(config_.number());
-    for (int attempt_count = 0; attempt_count < 30; ++attempt_count) {
-      cluster_.advance_time(1s);
-      const uint64_t proposed_epoch = epoch + 1;
-      int grant_count = 0;
-      for (const int index : {0, 1}) {
-        const auto response = send_fence(config_.replicas(index), proposed_epoch, false);
-        if (!response.ok()) continue;
-        epoch = std::max(epoch, response->epoch());
-        grant_count += response->is_granted() ? 1 : 0;
-      }
-      if (grant_count == 2) return true;
-    }
-    return false;
   }
 
   Status write_value(uint8_t value) { return cluster_.write_block(pool_id_, 0, make_block(value)); }
@@ -339,22 +319,13 @@ TEST_P(ResumedCopy, SupersedesTheOriginalWithinAnEpoch) {
 }
 
 TEST_P(ResumedCopy, SupersedesTheOriginalAfterAnotherOwnersFenceOfTheSameEpoch) {
-  const uint64_t epoch = send_fence(config_.replicas(0), 0, true).value().epoch();
+  const uint64_t epoch = send_fence(config_.replicas(0), 0).value().epoch();
   switch_host(*replicas_[0]);
-  ASSERT_TRUE(send_fence(config_.replicas(0), epoch, true).value().is_granted());
-  ASSERT_OK(send_fence(config_.standbys(0), 0, true));
+  ASSERT_TRUE(send_fence(config_.replicas(0), epoch).value().is_granted());
+  ASSERT_OK(send_fence(config_.standbys(0), 0));
   cluster_.advance_time(5s);
   cluster_.get_gateways()[0].get_process().resume();
   EXPECT_EQ(read_value(), std::nullopt);
-}
-
-TEST_P(ResumedCopy, SupersedesTheOriginalForAGatewayThatRelaysNoRecord) {
-  const uint64_t epoch = send_fence(config_.replicas(0), 0, true).value().epoch() + 1;
-  switch_host(*replicas_[0]);
-  for (int attempt_count = 0; attempt_count < 3; ++attempt_count) {
-    EXPECT_THAT(send_fence(config_.replicas(0), epoch, false), has_error(absl::StatusCode::kUnavailable));
-    cluster_.advance_time(1s);
-  }
 }
 
 TEST_P(ResumedCopy, SupersedesTheOriginalThatAManagerReadmits) {
@@ -630,34 +601,6 @@ TEST_F(ThreeServers, ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk) {
 TEST_F(ThreeServers, ConfirmedReplicaServesWithoutALinkToAPeer) {
   replicas_[2]->crash();
   ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
-  EXPECT_EQ(read_value(), 1);
-}
-
-TEST_F(ThreeServers, KnownIssueOldGatewayNeedsALinkBetweenTheReplicas) {
-  replicas_[2]->crash();
-  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_old_gateway_fence()), "can_old_gateway_fence");
-}
-
-TEST_F(ThreeServers, ConfirmedReplicaServesNoOldGatewayTogetherWithASupersededDisk) {
-  replicas_[2]->crash();
-  // The first replica records that a copy of the second has resumed.
-  proto::ExchangeConfigRequest request;
-  request.set_grant_id(config_.replicas(0).grant_id());
-  *request.mutable_config() = config_;
-  proto::Resumptions::Entry& entry = *request.mutable_resumptions()->add_entries();
-  entry.set_grant_id(config_.replicas(1).grant_id());
-  entry.set_epoch(replication::get_next_generation(replication::get_base_epoch(config_.number())));
-  ASSERT_OK(cluster_.run_task(cluster_.get_admin_endpoint().call(config_.replicas(0).server().address(), request)));
-  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
-  EXPECT_FALSE(can_old_gateway_fence());
-}
-
-TEST_F(TwoCopies, KnownIssueOldGatewayNeedsALinkBetweenTheReplicas) {
-  stop_voters_outside_the_shard(3);
-  standby_->crash();
-  ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_old_gateway_fence()), "can_old_gateway_fence");
   EXPECT_EQ(read_value(), 1);
 }
 

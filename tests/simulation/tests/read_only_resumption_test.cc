@@ -105,15 +105,14 @@ class ReadOnlyResumption : public testing::Test {
     return extents.empty() ? Version{} : extents.front().version;
   }
 
-  // Returns the highest epoch in the responses. A gateway of version 0.4.0 sends no resumptions.
-  uint64_t send_ordinary_fences(uint64_t epoch, bool has_resumptions) {
+  // Returns the highest epoch in the responses.
+  uint64_t send_ordinary_fences(uint64_t epoch) {
     proto::FenceRequest request;
     *request.mutable_config() = config_;
     request.set_volume_id(1);
     request.set_epoch(epoch);
     request.set_owner_id(1);
     request.set_is_forced(true);
-    if (has_resumptions) request.mutable_resumptions();
     uint64_t highest_epoch = 0;
     const replication::ShardQuorum quorum(config_);
     for (const proto::ShardMember* member : quorum.get_members()) {
@@ -268,7 +267,7 @@ TEST_F(ReadOnlyResumption, FutileOrdinaryFencesDoNotExhaustTheReadOnlyEpochs) {
   for (int round = 0; round < 300; ++round) {
     ASSERT_EQ(read_value(0), 1) << round;
     for (int count = 0; count < 5; ++count) {
-      epoch = std::max(epoch, send_ordinary_fences(epoch + 1, false));
+      epoch = std::max(epoch, send_ordinary_fences(epoch + 1));
       cluster_.advance_time(10ms);
     }
   }
@@ -279,7 +278,7 @@ TEST_F(ReadOnlyResumption, FutileOrdinaryFencesDoNotExhaustTheReadOnlyEpochs) {
                                      {&server->get_process(), &replicas_[1]->get_process()});
   replicas_[0]->start();
   cluster_.advance_time(1s);
-  EXPECT_FALSE(replication::is_read_only_epoch(std::max(epoch, send_ordinary_fences(epoch + 1, true))));
+  EXPECT_FALSE(replication::is_read_only_epoch(std::max(epoch, send_ordinary_fences(epoch + 1))));
 }
 
 TEST_F(ReadOnlyResumption, OldDiskHidesNoAcknowledgedWrite) {

@@ -67,16 +67,6 @@ TEST_F(Corruption, LowerCopyCountRepairsTheRemainingReplicaFirst) {
   EXPECT_EQ(read_block(gateway, kCorruptBlock), 2);
 }
 
-TEST_F(Corruption, MoveThatNeedsASalvageSourceIsNotReportedToAnOldManager) {
-  fill_shard(2);
-  corrupt_blocks(0, 2);
-  stop_server(1);
-  commit_config(replication::begin_move(config, make_members({0, 3})));
-  simulation.advance_time(10s);
-  EXPECT_EQ(servers[3].get_status().learned_number, config.number());
-  EXPECT_LT(servers[3].get_status().synced_number, config.number());
-}
-
 TEST_F(Corruption, SourcesWithReadErrorsDoNotDelayAMove) {
   fill_shard(3);
   for (const size_t index : {0, 1}) servers[index].device.get_options().fails_reads = true;

@@ -114,7 +114,7 @@ void ShardFixture::commit_config(proto::ShardConfig next) {
 void ShardFixture::converge_shard() {
   const auto get_synced_number = [&](GrantId grant_id) {
     const Server& server = servers[to_number(grant_id) - 1];
-    return server.instance ? std::max(server.get_status().synced_number, server.get_status().learned_number) : 0;
+    return server.instance ? server.get_status().synced_number : 0;
   };
   ASSERT_TRUE(simulation.wait_until([&] { return replication::can_complete_sync(config, get_synced_number); }, 20s));
   commit_config(replication::complete_sync(config));

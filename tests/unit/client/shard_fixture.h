@@ -62,7 +62,7 @@ class ShardFixture : public testing::Test {
   Gateway& add_gateway();
   void start_server(size_t index, std::optional<Incarnation> incarnation = std::nullopt);
   void stop_server(size_t index);
-  // Leaves the server's writes as a server of version 0.4.0, or one without free blocks, stores them.
+  // Leaves the server's writes as a server without free blocks stores them.
   void make_writes_irreversible(size_t index);
   // Starts the server and commits its new incarnation.
   void rejoin_server(size_t index);

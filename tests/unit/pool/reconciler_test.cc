@@ -72,7 +72,6 @@ class Reconciler : public testing::Test {
       member.peer.server.set_rack(fmt::format("rack-{}", number));
       member.peer.incarnation = Incarnation{1};
       member.has_report = true;
-      member.disk_evidence.emplace();
       proto::Grant grant = demands.at(0).shard.grant;
       grant.set_grant_id(number);
       grant.set_is_standby(std::ranges::count(standby_numbers, number) > 0);

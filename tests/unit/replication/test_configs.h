@@ -12,7 +12,6 @@ inline MemberList make_members(size_t first, size_t count) {
   for (size_t index = 0; index < count; ++index) {
     members[index].set_grant_id(first + index + 1);
     members[index].set_incarnation(1);
-    members[index].set_knows_former_role(true);
     members[index].mutable_server()->set_server_id(first + index + 1);
     members[index].mutable_server()->set_rack(std::to_string(first + index));
   }

@@ -87,11 +87,9 @@ TEST(VersionMerge, WaitsForAnAbsentMemberThatMayHaveAVersionAboveEveryIncomplete
 
 TEST(VersionMerge, CancelledMoveToFewerCopiesDoesNotSelectAnEarlierVoidVersion) {
   proto::ShardConfig config = renew_config(cancel_move(make_config_with_falling_copy_count()));
-  EXPECT_TRUE(config.has_dropped_member());
   EXPECT_EQ(resolve_block(config, {kVoid, kHigherVoid, kAcknowledged, Version{}}).version, kAcknowledged);
 
-  // A manager of an earlier version may have dropped a member in this change.
-  config.set_number(config.number() + 1);
+  config.set_has_dropped_member(true);
   EXPECT_EQ(resolve_block(config, {kVoid, kHigherVoid, kAcknowledged, Version{}}).version, kHigherVoid);
 }
 

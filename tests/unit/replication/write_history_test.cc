@@ -151,15 +151,6 @@ TEST(WriteHistory, FieldsExpireUnderAManagerOfThePreviousVersion) {
   EXPECT_FALSE(is_former_member(config, config.standbys(1)));
 }
 
-TEST(WriteHistory, FormerMemberOfThePreviousVersionMayHoldWritesAfterItLeaves) {
-  proto::ShardConfig config = set_standbys(make_config(3, 1), {});
-  EXPECT_FALSE(complete_sync(config).has_dropped_member());
-  config.mutable_standbys(0)->set_knows_former_role(false);
-  config = complete_sync(config);
-  EXPECT_TRUE(config.has_dropped_member());
-  EXPECT_TRUE(is_sync_pending(config));
-}
-
 TEST(WriteHistory, SuccessiveDisksOfAServerAreOneCopyBesideAnOldDisk) {
   for (const bool has_same_address : {false, true}) {
     proto::ShardConfig config = reboot_servers(make_config(3, 1), {2, 3});

@@ -82,12 +82,15 @@ struct EndpointTest : testing::TestWithParam<bool> {
     start_server("secret");
   }
 
-  void start_server(std::string_view secret) {
+  void start_server(std::string_view secret, SoftwareVersion version = get_program_version()) {
     stop_server();
-    server = create_endpoint(server_process, {ClusterSecret(secret), kServerAddress}).value();
+    server = create_endpoint(server_process,
+                             {.secret = ClusterSecret(secret), .listen_address = kServerAddress, .version = version})
+                 .value();
     server->set_frame_handler(&server_recorder);
-    registration = server->serve<Echo>([this](Echo request) -> Task<Result<Echo>> {
+    registration = server->serve<Echo>([this](Echo request, LinkPtr link) -> Task<Result<Echo>> {
       ++request_count;
+      caller_version = link->get_version();
       co_await sleep_for(server_process, handler_delay);
       if (request.text.empty()) co_return absl::NotFoundError("no text");
       co_return request;
@@ -120,6 +123,7 @@ struct EndpointTest : testing::TestWithParam<bool> {
   simulation::SimulatedProcess& server_process = simulation.add_process("server");
   Duration handler_delay = 0s;
   int request_count = 0;
+  LinkVersion caller_version;
   FrameRecorder server_recorder;
   std::unique_ptr<Endpoint> client = create_endpoint(client_process, {ClusterSecret("secret")}).value();
   std::unique_ptr<Endpoint> server;
@@ -175,16 +179,53 @@ TEST_P(EndpointTest, IgnoresFramesAfterAWrongProof) {
   EXPECT_TRUE(server_recorder.frames.empty());
 }
 
-TEST_P(EndpointTest, AnswersAnotherWireVersionWithItsOwn) { EXPECT_EQ(send_raw_bytes("fedpool\x09"), "fedpool\x01"); }
+TEST_P(EndpointTest, AnswersAnotherWireVersionWithItsOwn) {
+  for (const std::string_view preamble : {"fedpool\x01", "fedpool\x09"})
+    EXPECT_THAT(send_raw_bytes(preamble), testing::StartsWith("fedpool\x02"));
+}
 
-TEST_P(EndpointTest, ReportsThePeersWireVersion) {
+TEST_P(EndpointTest, NamesBothVersionsIfTheWireVersionsDiffer) {
   stop_server();
   StreamRecorder peer;
+  std::string preamble = "fedpool\x01";
   const auto listener = server_process.get_network().listen(kServerAddress, [&](std::unique_ptr<Stream> stream) {
     peer.attach_stream(std::move(stream));
-    peer.stream->write_copy(to_bytes("fedpool\x09"));
+    peer.stream->write_copy(to_bytes(preamble));
   });
-  EXPECT_THAT(call_server(), has_error(StatusCode::kFailedPrecondition, "wire version 9"));
+  client = create_endpoint(client_process, {.secret = ClusterSecret("secret"), .version = {{0, 5, 1}, 2, 3}}).value();
+  EXPECT_THAT(call_server(), has_error(StatusCode::kFailedPrecondition,
+                                       "fedpool 0.4.1 or earlier (wire version 1), which is incompatible with this "
+                                       "program, fedpool 0.5.1 (protocol version 2-3); upgrade the peer"));
+  preamble = "fedpool\x09";
+  EXPECT_THAT(call_server(), has_error(StatusCode::kFailedPrecondition, "(wire version 9)"));
+  EXPECT_THAT(call_server(), has_error(StatusCode::kFailedPrecondition, "upgrade this program"));
+}
+
+TEST_P(EndpointTest, UsesTheHighestCommonProtocolVersion) {
+  constexpr SoftwareVersion kServerVersion{{0, 7, 0}, 3, 5};
+  start_server("secret", kServerVersion);
+  const std::vector<std::pair<SoftwareVersion, uint16_t>> cases = {
+      {{{0, 6, 0}, 2, 3}, 3}, {{{0, 6, 1}, 4, 4}, 4}, {{{0, 8, 0}, 5, 6}, 5}, {{{1, 0, 0}, 2, 9}, 5}};
+  for (const auto& [client_version, expected_protocol_version] : cases) {
+    client = create_endpoint(client_process, {.secret = ClusterSecret("secret"), .version = client_version}).value();
+    ASSERT_OK(call_server());
+    const LinkVersion& client_side = client->get_link(kServerAddress)->get_version();
+    EXPECT_EQ(client_side.peer, kServerVersion);
+    EXPECT_EQ(client_side.protocol_version, expected_protocol_version);
+    EXPECT_EQ(caller_version.peer, client_version);
+    EXPECT_EQ(caller_version.protocol_version, expected_protocol_version);
+  }
+}
+
+TEST_P(EndpointTest, NamesBothReleasesIfTheProtocolRangesAreDisjoint) {
+  start_server("secret", {{0, 7, 0}, 3, 4});
+  client = create_endpoint(client_process, {.secret = ClusterSecret("secret"), .version = {{0, 5, 0}, 2, 2}}).value();
+  EXPECT_THAT(call_server(), has_error(StatusCode::kFailedPrecondition,
+                                       "fedpool 0.7.0 (protocol version 3-4), which is incompatible with this program, "
+                                       "fedpool 0.5.0 (protocol version 2); upgrade this program"));
+  client = create_endpoint(client_process, {.secret = ClusterSecret("secret"), .version = {{0, 9, 0}, 5, 6}}).value();
+  EXPECT_THAT(call_server(), has_error(StatusCode::kFailedPrecondition, "5-6); upgrade the peer"));
+  EXPECT_EQ(request_count, 0);
 }
 
 TEST_P(EndpointTest, ClosesAStalledHandshake) { EXPECT_EQ(send_raw_bytes("fed"), ""); }

@@ -18,6 +18,7 @@ struct Bottleneck final : rpc::Link {
   [[nodiscard]] size_t get_pending_write_bytes() const override { return 0; }
   [[nodiscard]] const Address& get_peer_address() const override { return address; }
   [[nodiscard]] const rpc::PeerIdentity& get_peer_identity() const override { return identity; }
+  [[nodiscard]] const rpc::LinkVersion& get_version() const override { return version; }
   Task<Duration> measure_queueing_delay(Duration limit) override {
     const Duration delay = std::min(limit, transmit_bytes(0) + extra_delay);
     co_await sleep_for(scheduler, delay);
@@ -31,6 +32,7 @@ struct Bottleneck final : rpc::Link {
   Scheduler& scheduler;
   Address address;
   rpc::PeerIdentity identity;
+  rpc::LinkVersion version;
   simulation::LinkQueue queue{kLinkRate};
   Duration extra_delay{};
 };

@@ -12,7 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 
 from harness.load import LoadProcess, Workload
 from harness.local_cluster import LocalCluster, run_local_cluster
-from scenario.partitions import enter_network_namespace
+from harness.network import enter_network_namespace
 
 SERVER_COUNT = 24
 RACK_COUNT = 8

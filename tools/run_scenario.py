@@ -16,10 +16,11 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from harness.cli import Cli, JsonObject
+from harness.network import enter_network_namespace
 from harness.ports import reserve_ports
 from scenario.fleet import Fleet
 from scenario.hosts import HostGroup
-from scenario.partitions import enter_network_namespace, install_partition_rules
+from scenario.partitions import install_partition_rules
 from scenario.runner import ScenarioRun, validate_event
 from scenario.spec import Scenario, load_scenario, make_untimed
 

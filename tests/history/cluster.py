@@ -10,8 +10,8 @@ from tempfile import TemporaryDirectory
 from harness.cli import Cli
 from harness.directories import choose_emulation_directory
 from harness.load import make_nbd_uri
+from harness.network import Network
 from harness.waiting import wait_for_listener
-from history.network import Network
 from scenario.fleet import Fleet, Server
 from scenario.hosts import HostGroup
 from scenario.runner import ScenarioRun
@@ -63,13 +63,18 @@ class NetworkedFleet(Fleet):
         self.has_slowdown_files = True
         self.cli.environment["TEST_SWITCH_NAME"] = "random_offload"
         self.gateways = [
-            Gateway(f"gateway-{index}", self.network.add_host(), self._run_directory / f"gateway-{index}.sock", count)
+            Gateway(f"gateway-{index}", self._add_host(), self._run_directory / f"gateway-{index}.sock", count)
             for index, count in enumerate(IO_THREAD_COUNTS)
         ]
 
+    def _add_host(self) -> str:
+        address = self.network.allocate_address()
+        self.network.attach_host(address)
+        return address
+
     def define_server(self, generation: Generation, rack_index: int) -> Server:
         server = super().define_server(generation, rack_index)
-        server.host = self.network.add_host()
+        server.host = self._add_host()
         return server
 
     def allocate_port(self, host: str) -> int:

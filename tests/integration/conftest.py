@@ -1,5 +1,6 @@
 """Fixtures that run real clusters."""
 
+import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.cli import Cli
+from harness.fleet import Fleet, run_fleet
 from harness.local_cluster import LocalCluster, run_local_cluster
 from harness.logs import print_log_tails
 
@@ -48,3 +50,24 @@ def start_cluster(binary: Path) -> Iterator[Callable[..., LocalCluster]]:
             return cluster
 
         yield start_private_cluster
+
+
+def _provide_fleet(binary: Path, log_directory: Path, has_simulated_hosts: bool) -> Iterator[Fleet]:
+    with run_fleet(binary, has_simulated_hosts, log_directory) as fleet:
+        yield fleet
+        print_log_tails(log_directory)
+        assert not fleet.find_crashed_processes()
+
+
+@pytest.fixture
+def loopback_fleet(binary: Path, tmp_path: Path) -> Iterator[Fleet]:
+    """An empty fleet on this machine. The logs stay in tmp_path."""
+    yield from _provide_fleet(binary, tmp_path, has_simulated_hosts=False)
+
+
+@pytest.fixture
+def fleet(binary: Path, tmp_path: Path) -> Iterator[Fleet]:
+    """An empty fleet in which each node has a simulated host. The logs stay in tmp_path."""
+    if os.geteuid() != 0:
+        pytest.skip("simulated hosts require root")
+    yield from _provide_fleet(binary, tmp_path, has_simulated_hosts=True)

@@ -18,6 +18,7 @@ class Cli:
 
     def __init__(self, binary: Path, join: str = "", secret_file: Path | None = None) -> None:
         self.binary = binary.resolve()
+        self.command_prefix: list[str] = []
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("FEDPOOL_")}
         self.environment["FEDPOOL_CONFIG"] = os.devnull
         if join:
@@ -28,7 +29,7 @@ class Cli:
     def run_unchecked(self, *arguments: object, timeout_s: float = 60) -> subprocess.CompletedProcess[str]:
         try:
             return subprocess.run(
-                [str(self.binary), *map(str, arguments)],
+                [*self.command_prefix, str(self.binary), *map(str, arguments)],
                 env=self.environment,
                 stdin=subprocess.DEVNULL,
                 text=True,
@@ -63,7 +64,7 @@ class Cli:
         """Start a command in the background, appending its output to log_path."""
         with log_path.open("ab") as log:
             return subprocess.Popen(
-                [str(self.binary), *map(str, arguments)],
+                [*self.command_prefix, str(self.binary), *map(str, arguments)],
                 env=self.environment,
                 stdin=subprocess.DEVNULL,
                 stdout=log,

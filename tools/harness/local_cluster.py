@@ -7,11 +7,12 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
-from harness.cli import Cli, CommandError, JsonObject
+from harness import pools
+from harness.cli import Cli, JsonObject
 from harness.load import make_nbd_uri
 from harness.ports import reserve_ports
-from harness.waiting import wait_until
 
 
 class LocalCluster:
@@ -58,18 +59,9 @@ class LocalCluster:
             if not has_exited:
                 raise TimeoutError(f"{name} did not exit within 60 s of signal {signal_number}")
 
-    def create_volume(
-        self, pool_name: str, size: str = "64MiB", *, copies: int = 3, iops: int = 300, p99: str = "5s"
-    ) -> str:
-        """Create a pool with the single volume "disk", and return its NBD URI.
-
-        The default p99 keeps the state of the pool independent of the load on the host.
-        """
-        self.cli.run(
-            "pool", "create", pool_name, f"--capacity={size}", f"--iops={iops}", f"--p99={p99}", f"--copies={copies}"
-        )
-        self.cli.run("volume", "create", f"{pool_name}/disk", f"--size={size}")
-        return make_nbd_uri(self.nbd_socket, f"{pool_name}/disk")
+    def create_volume(self, pool_name: str, size: str = "64MiB", **target: Any) -> str:
+        """Call pools.create_volume, and return the NBD URI."""
+        return make_nbd_uri(self.nbd_socket, pools.create_volume(self.cli, pool_name, size, **target))
 
     def get_read_only_token(self) -> str:
         return self.cli.run("secret", "token", "--read-only").strip()
@@ -78,15 +70,7 @@ class LocalCluster:
         return f"http://{self.http_address}/#token={self.get_read_only_token()}"
 
     def wait_for_healthy_pool(self, pool_name: str, *excluded_servers: str) -> JsonObject:
-        """Return the status of the pool once it is healthy and has no replica on excluded_servers."""
-
-        def get_healthy_pool() -> JsonObject:
-            pool = self.cli.get_pool(pool_name)
-            if pool["state"] != "healthy" or set(pool["members"]) & set(excluded_servers):
-                raise CommandError(f"state={pool['state']}, members={pool['members']}, reasons={pool['reasons']}")
-            return pool
-
-        return wait_until(get_healthy_pool, f"pool {pool_name} to be healthy without {excluded_servers}")
+        return pools.wait_for_healthy_pool(self.cli, pool_name, *excluded_servers)
 
 
 @contextmanager

@@ -1,10 +1,6 @@
 """Partitions servers on the loopback interface with nftables, in a private network namespace. Requires root."""
 
-import ctypes
-import os
-import subprocess
-
-CLONE_NEWNET = 0x40000000
+from harness.network import run_nft
 
 # The group ID of a server process equals its port. A set holds the ports of the servers that are cut off.
 RULESET = """
@@ -25,17 +21,6 @@ table inet partitions {
 """
 
 SETS_BY_DIRECTION = {"inbound": ["inbound"], "outbound": ["outbound"], "both": ["inbound", "outbound"]}
-
-
-def run_nft(script: str) -> None:
-    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
-
-
-def enter_network_namespace() -> None:
-    """Move this process, which must have a single thread, into a new network namespace."""
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-        raise RuntimeError(f"a network namespace requires root: unshare: {os.strerror(ctypes.get_errno())}")
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 def install_partition_rules() -> None:

@@ -18,7 +18,7 @@ import pytest
 DIRECTORY = Path(__file__).parent
 OPEN_BUGS = (DIRECTORY / "open_bugs.txt").read_text().split()
 CI_SCRIPTS = (DIRECTORY / "ci_scripts.txt").read_text().split()
-SCRIPT_NAMES = sorted({path.stem for path in DIRECTORY.glob("*.py")} - {"check_history", Path(__file__).stem})
+SCRIPT_NAMES = sorted({path.stem for path in DIRECTORY.glob("*.py")} - {Path(__file__).stem})
 TIMEOUT_S = 600
 # Not strict, because a script that shows a race can pass.
 OPEN_BUG_MARKS = [pytest.mark.open_bug, pytest.mark.xfail(reason="a known issue in README.md", strict=False)]

@@ -13,7 +13,7 @@ namespace fedpool::rpc {
 inline constexpr uint8_t kWireVersion = 2;
 
 // A program's release, and the versions of the frames and messages that it can exchange. See
-// docs/internals/versions.md. The handshake sends these bytes.
+// docs/internals/peer-links.md. The handshake sends these bytes.
 struct SoftwareVersion {
   std::array<uint16_t, 3> release{};  // Major, minor and patch number.
   uint16_t min_protocol_version = 0;

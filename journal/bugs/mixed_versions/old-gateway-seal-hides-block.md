@@ -4,7 +4,7 @@
 - **How it showed:** a gateway of 0.3.0 sealed a failed write that only A had. Reads from A and B then failed.
 - **Cause:** that seal does not list the tail, so it aborts nothing.
 - **Outcome:** no reader can decide this from what the servers store
-  ([argument](../../../docs/internals/failed-writes.md#the-seal-of-an-old-gateway)). It rests on `settlement.cc` of both releases. Its
+  (the argument is in `docs/internals/failed-writes.md` at c05999b). It rests on `settlement.cc` of both releases. Its
   second history was not run. The case arises only under the seals of old programs.
 - **Designed, not built:** reading below a void version unless its seal deferred a block. Neither release defers one, and a deferral could be
   recorded in a field that they keep. The second history refutes that: 0.4.0 can seal an acknowledged write without storing it again,

@@ -282,8 +282,19 @@ TEST_F(LostQuorum, RebuiltGroupAdoptsWhatItsOnlySurvivorMissed) {
   VerifiedTenant tenant(cluster_.add_gateway(), "db", "second", 4 * kMiB);
   ASSERT_OK(cluster_.run_task(tenant.write_all_blocks()));
 
-  const proto::PoolLayout later_layout = cluster_.get_pool_layout(pool_id_);
-  for (const proto::ServerRef& voter : later_layout.voters()) victims.insert(voter.name());
+  // Every shard must keep a replica, or its data is lost whatever the rebuild does.
+  proto::PoolLayout later_layout;
+  const auto is_victim = [&](const proto::ShardMember& member) { return victims.contains(member.server().name()); };
+  while (true) {
+    later_layout = cluster_.get_pool_layout(pool_id_);
+    for (const proto::ServerRef& voter : later_layout.voters()) victims.insert(voter.name());
+    const auto lost_shard = std::ranges::find_if(
+        later_layout.shards(), [&](const auto& shard) { return std::ranges::all_of(shard.replicas(), is_victim); });
+    if (lost_shard == later_layout.shards().end()) break;
+    ASSERT_OK(set_drain(cluster_, cluster_.get_server(lost_shard->replicas(0).server().name())));
+    cluster_.advance_time(10s);
+    ASSERT_OK(cluster_.wait_until_settled());
+  }
   for (const std::string& name : victims) cluster_.get_server(name).pause();
   survivor.start();
   remove_and_accept_loss(victims, later_layout);

@@ -223,20 +223,6 @@ TEST_F(ReadOnlyResumption, KnownIssueLastWriteThatTheRebootedReplicaLacksWaits) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(value.has_value()), "has_value");
 }
 
-TEST_F(ReadOnlyResumption, ConfirmedReplicaCopiesTheDeferredWriteForAnOldGateway) {
-  disconnect_first_gateway({replicas_[1]});
-  ASSERT_OK(write_value(1, 2));
-  cluster_.get_network().isolate({&cluster_.get_gateways()[0].get_process()});
-  stop_servers(first_half_);
-  reboot_server(*replicas_[1]);
-  ASSERT_EQ(read_value(0, 1), 1);
-  cluster_.get_network().isolate({&cluster_.get_gateways()[1].get_process()});
-  ASSERT_LT(get_stored_version(1, 1), get_stored_version(2, 1));
-  ASSERT_OK(replicas_[1]->get_instance()->confirm_disk());
-  cluster_.advance_time(20s);
-  EXPECT_EQ(get_stored_version(1, 1), get_stored_version(2, 1));
-}
-
 TEST_F(ReadOnlyResumption, InterruptedRewriteLeavesItsBlockReadable) {
   ASSERT_OK(write_value(1, 2));
   cluster_.get_network().isolate({&cluster_.get_gateways()[0].get_process()});

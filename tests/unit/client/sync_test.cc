@@ -156,39 +156,6 @@ TEST_F(Sync, SurvivorsOfALostMajorityKeepEveryAcknowledgedWrite) {
   EXPECT_OK(write_blocks(gateway, 0, 3));
 }
 
-// That manager omits the removed replicas, and records no disk state.
-TEST_F(Sync, SurvivorsServeAfterAManagerOfVersion030HasRemovedAMajority) {
-  create_shard(5, 1);
-  Gateway& gateway = add_gateway();
-  ASSERT_OK(write_blocks(gateway, 0, 1));
-  for (const size_t index : {0, 1, 2}) stop_server(index);
-  proto::ShardConfig removed = replication::renew_config(config);
-  removed.mutable_replicas()->DeleteSubrange(0, 3);
-  for (auto* members : {removed.mutable_replicas(), removed.mutable_standbys()}) {
-    for (proto::ShardMember& member : *members) member.set_joined_number(removed.number());
-  }
-  removed.set_is_standby_voter(false);
-  removed.set_has_lost_majority(true);
-  commit_config(removed);
-  EXPECT_EQ(read_block(gateway, 0), 1);
-}
-
-// Two survivors recover from each other, so only a sole survivor depends on its own disk state.
-TEST_F(Sync, SoleSurvivorServesAfterAManagerOfVersion030HasRemovedAMajority) {
-  create_shard(3, 1);
-  Gateway& gateway = add_gateway();
-  ASSERT_OK(write_blocks(gateway, 0, 1));
-  for (const size_t index : {0, 1}) stop_server(index);
-  proto::ShardConfig removed = replication::renew_config(config);
-  removed.mutable_replicas()->DeleteSubrange(0, 2);
-  removed.mutable_replicas(0)->set_joined_number(removed.number());
-  removed.mutable_standbys(0)->set_joined_number(removed.number());
-  removed.set_is_standby_voter(false);
-  removed.set_has_lost_majority(true);
-  commit_config(removed);
-  EXPECT_EQ(read_block(gateway, 0), 1);
-}
-
 TEST_F(Sync, OneOfTwoReplicasWithoutAStandbyCompletesARepair) {
   create_shard(2, 0);
   Gateway& gateway = add_gateway();

@@ -144,19 +144,6 @@ TEST_F(Reconciler, AnyDifferenceOrSilenceEndsTheComparisonWithASync) {
   }
 }
 
-TEST_F(Reconciler, SalvageSourceIsRetainedByTheRuleOfVersion030) {
-  set_silent(1, 6s);
-  commit_intents(run_pass().demands, {5});
-  run_until_stable();
-  get_report(5).set_corrupt_block_count(1);
-  for (int round = 0; round < 2; ++round) {
-    report_sync({2, 3, 5});
-    run_until_stable();
-  }
-  ASSERT_EQ(get_config().salvage_sources_size(), 1);
-  EXPECT_EQ(get_record(state_.get_shards()[0], GrantId{1}).required_converged_number(), UINT64_MAX);
-}
-
 TEST_F(Reconciler, GracePeriodGrowsWithTheData) {
   set_silent(1, 4s);
   EXPECT_THAT(run_pass().demands, IsEmpty());

@@ -141,7 +141,7 @@ TEST(WriteHistory, LongHistoryFallsBackToMajorities) {
 }
 
 // Such a manager changes only the fields that it knows.
-TEST(WriteHistory, FieldsExpireUnderAManagerOfThePreviousVersion) {
+TEST(WriteHistory, DiskStateExpiresWithTheIncarnationAndFormerRoleWithAConvergence) {
   proto::ShardConfig config = set_standbys(make_config(3, 1), make_members(4, 1));
   ASSERT_EQ(get_disk_state(config, config.standbys(0)), ShardMember::INTACT);
   config.mutable_standbys(0)->set_incarnation(2);

@@ -63,10 +63,17 @@ lint: build-test
 demo: build
 	$(PYTHON) -u tools/run_demo.py build/release/fedpool
 
-bench: build
+bench-packages:
 	@scripts/install_packages.sh bench
-	PYTHONPATH=tools $(PYTHON) bench/compare_peers.py fedpool=build/release/fedpool \
-	  --peer ceph=bench/ceph_cluster.sh $(BENCH_FLAGS)
+
+bench: bench-packages build
+	PYTHONPATH=tools $(PYTHON) bench/compare_peers.py fedpool=build/release/fedpool $(BENCH_FLAGS)
+
+bench-ceph:
+	@scripts/install_packages.sh ceph
+	$(MAKE) bench BENCH_FLAGS="--peer ceph=bench/ceph_cluster.sh $(BENCH_FLAGS)"
+
+.PHONY: bench-packages bench-ceph
 
 bench-scale: build
 	cmake --build build/release --target scale_benchmark

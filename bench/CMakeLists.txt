@@ -1,5 +1,7 @@
 include_directories(${CMAKE_CURRENT_SOURCE_DIR})
 
+add_subdirectory(block_load)
+add_subdirectory(roofline)
 add_subdirectory(scale)
 add_subdirectory(store)
 

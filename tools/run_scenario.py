@@ -45,6 +45,7 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
         action="store_true",
         help="ignore the expectations on wall-clock time, and wait until the cluster has settled",
     )
+    parser.add_argument("--encrypt-links", action="store_true", help="encrypt the links within a host too")
     group = parser.add_argument_group(
         "multi-host runs", "Start one runner per host, all with the same --base-port and secret."
     )
@@ -98,6 +99,8 @@ def run_scenario(arguments: argparse.Namespace, scenario: Scenario) -> JsonObjec
         fleet = Fleet(
             scenario, hosts, arguments.binary, arguments.secret_file or directory / "secret", directory, base_port + 1
         )
+        if arguments.encrypt_links:
+            fleet.cli.environment["FEDPOOL_ENCRYPT_LOCAL_LINKS"] = "true"
         report = ScenarioRun(scenario, hosts, fleet).run()
     if report:
         (directory / "report.json").write_text(json.dumps(report))

@@ -1,1 +1,1 @@
-"""Runs the same fio jobs against fedpool, other block stores and the hardware limits."""
+"""Runs the same jobs against builds of fedpool, other block stores and the roofline."""

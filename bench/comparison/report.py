@@ -1,100 +1,64 @@
-"""Prints the measurements of one medium and compares them with the targets."""
+"""Prints the samples of a comparison, and finds regressions."""
 
 import statistics
 from collections import defaultdict
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
 
-from comparison import fio
-from comparison.fio import Job, Sample
+from comparison.jobs import JOBS
+from comparison.measurement import Sample
 
-FEDPOOL = "fedpool"
-DEVICE = "device"
-NBD_HOP = "nbd-hop"
-TCP_HOP = "tcp-hop"
-
-ROOFLINE_FRACTION = 0.85
-READ_LATENCY_FACTOR = 1.3
-
-
-@dataclass(frozen=True)
-class PeerTarget:
-    """By what factor fedpool must be better."""
-
-    iops_per_core: float
-    iops: float
-    write_latency: float
+COLUMNS = {
+    "iops": "IOPS",
+    "mean_us": "Mean µs",
+    "p99_us": "p99 µs",
+    "cpu_us": "CPU µs",
+    "gateway_cpu_us": "Of that, gateway",
+    "client_cpu_us": "Client CPU µs",
+}
+MAX_LOSS = 0.05
 
 
-PEER_TARGETS = {"ceph": PeerTarget(15, 5, 5), "vitastor": PeerTarget(2, 2, 2)}
-WRITE_FRACTIONS = {fio.RANDOM_WRITE: 1.0, fio.RANDOM_READ: 0.0, fio.ZIPF_MIX: 0.3}
-
-
-@dataclass(frozen=True)
-class Ratio:
-    """Higher is better for fedpool."""
-
-    description: str
-    value: float
-    minimum: float
-    meets_alternative: bool = False
-
-    @property
-    def is_met(self) -> bool:
-        return self.value >= self.minimum or self.meets_alternative
+def _format_values(values: Sequence[float | None]) -> str:
+    """Return median (minimum-maximum)."""
+    numbers = [value for value in values if value]
+    if not numbers:
+        return ""
+    form = ",.0f" if statistics.median(numbers) >= 100 else ".1f"
+    return f"{statistics.median(numbers):{form}} ({min(numbers):{form}}-{max(numbers):{form}})"
 
 
 class Measurements:
-    def __init__(self) -> None:
-        self._samples: dict[tuple[Job, str], list[Sample]] = defaultdict(list)
+    """The speed of a closed-loop job is its IOPS. That of an open-loop job is its requests per CPU time."""
 
-    def add_sample(self, job: Job, system_name: str, sample: Sample) -> None:
-        self._samples[job, system_name].append(sample)
+    def __init__(self, subject_name: str) -> None:
+        self._subject_name = subject_name
+        self._samples: dict[str, dict[str, list[Sample]]] = defaultdict(lambda: defaultdict(list))
+
+    def add_sample(self, job_name: str, system_name: str, sample: Sample) -> None:
+        self._samples[job_name][system_name].append(sample)
 
     def format_table(self) -> str:
-        """Return a Markdown table whose cells are median (minimum-maximum)."""
-        lines = ["| Job | System | IOPS | Mean µs | p99 µs | IOPS per core | fio CPU µs |", "|---" * 7 + "|"]
-        for (job, system_name), samples in self._samples.items():
-            columns = zip(*(vars(sample).values() for sample in samples), strict=True)
-            cells = [f"{statistics.median(values):,.0f} ({min(values):,.0f}-{max(values):,.0f})" for values in columns]
-            lines.append(f"| {job.name} | {system_name} | {' | '.join(cells)} |")
-        return "\n".join(lines)
+        headings = ["Job", "System", *COLUMNS.values(), f"Speed of {self._subject_name} over it"]
+        rows = [headings, ["---"] * len(headings)]
+        for job_name in filter(self._samples.__contains__, JOBS):
+            for system_name, samples in self._samples[job_name].items():
+                cells = [_format_values([getattr(sample, field) for sample in samples]) for field in COLUMNS]
+                ratio = "" if system_name == self._subject_name else f"{self._compute_ratio(job_name, system_name):.2f}"
+                rows.append([job_name, system_name, *cells, ratio])
+        return "\n".join(f"| {' | '.join(row)} |" for row in rows)
 
-    def compute_ratios(self) -> Iterator[Ratio]:
-        """Requires samples of every default job for fedpool and the roofline."""
-        for peer, target in PEER_TARGETS.items():
-            if (fio.RANDOM_WRITE, peer) in self._samples:
-                yield from self._compare_with_peer(peer, target)
-        yield from self._compare_with_roofline()
+    def list_regressions(self, baseline_name: str) -> Iterator[str]:
+        """Yield the jobs whose median is more than MAX_LOSS slower, and whose ranges do not overlap."""
+        for job_name in self._samples:
+            ratio = self._compute_ratio(job_name, baseline_name)
+            best_speed = max(self._list_speeds(job_name, self._subject_name))
+            if ratio < 1 - MAX_LOSS and best_speed < min(self._list_speeds(job_name, baseline_name)):
+                yield f"{job_name}: {self._subject_name} has {ratio:.2f} times the speed of {baseline_name}"
 
-    def _get_median(self, job: Job, system_name: str, field_name: str = "iops") -> float:
-        return statistics.median(float(getattr(sample, field_name)) for sample in self._samples[job, system_name])
+    def _list_speeds(self, job_name: str, system_name: str) -> list[float]:
+        is_open_loop = JOBS[job_name].request_rate > 0
+        return [1 / sample.cpu_us if is_open_loop else sample.iops for sample in self._samples[job_name][system_name]]
 
-    def _make_ratio(self, job: Job, field_name: str, numerator: str, denominator: str, minimum: float) -> Ratio:
-        value = self._get_median(job, numerator, field_name) / self._get_median(job, denominator, field_name)
-        return Ratio(f"{job.name} {field_name}, {numerator} / {denominator}", value, minimum)
-
-    def _compare_with_peer(self, peer: str, target: PeerTarget) -> Iterator[Ratio]:
-        for job, write_fraction in WRITE_FRACTIONS.items():
-            yield self._make_ratio(job, "iops_per_core", FEDPOOL, peer, target.iops_per_core)
-            iops = self._make_ratio(job, "iops", FEDPOOL, peer, target.iops)
-            roofline = self._get_median(job, DEVICE) / (1 + write_fraction * (fio.COPY_COUNT - 1))
-            fraction = self._get_median(job, FEDPOOL) / roofline
-            description = f"{iops.description} ({fraction:.0%} of the device roofline)"
-            yield Ratio(description, iops.value, iops.minimum, fraction >= ROOFLINE_FRACTION)
-            yield self._make_ratio(job, "p99_us", peer, FEDPOOL, 1)
-        for field_name in ("mean_us", "p99_us"):
-            yield self._make_ratio(fio.WRITE_LATENCY, field_name, peer, FEDPOOL, target.write_latency)
-        yield self._make_ratio(fio.READ_LATENCY, "mean_us", peer, FEDPOOL, 1)
-
-    def _compare_with_roofline(self) -> Iterator[Ratio]:
-        roofline_us = sum(self._get_median(fio.READ_LATENCY, name, "mean_us") for name in (NBD_HOP, TCP_HOP, DEVICE))
-        latency_us = self._get_median(fio.READ_LATENCY, FEDPOOL, "mean_us")
-        yield Ratio("read-qd1 mean_us, roofline / fedpool", roofline_us / latency_us, 1 / READ_LATENCY_FACTOR)
-        for job, copy_count in ((fio.SEQUENTIAL_WRITE, fio.COPY_COUNT), (fio.SEQUENTIAL_READ, 1)):
-            roofline, limit_name = min(
-                (self._get_median(job, name) / transfer_count, name)
-                for name, transfer_count in ((NBD_HOP, 1), (TCP_HOP, copy_count), (DEVICE, copy_count))
-            )
-            description = f"{job.name} iops, fedpool / roofline ({limit_name})"
-            yield Ratio(description, self._get_median(job, FEDPOOL) / roofline, ROOFLINE_FRACTION)
+    def _compute_ratio(self, job_name: str, system_name: str) -> float:
+        subject_speeds, speeds = (self._list_speeds(job_name, name) for name in (self._subject_name, system_name))
+        return statistics.median(subject_speeds) / statistics.median(speeds)

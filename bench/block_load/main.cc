@@ -27,8 +27,9 @@ void print_results(const std::deque<Workload>& workloads) {
   std::ranges::nth_element(latencies_us, p99);
   fmt::print(R"({{"request_count": {}, "iops": {:.0f}, "mean_us": {:.1f}, "p99_us": {:.1f}, "verified_bytes": {}}})"
              "\n",
-             latencies_us.size(), iops, std::accumulate(latencies_us.begin(), latencies_us.end(), 0.0) / latencies_us.size(),
-             *p99, verified_byte_count);
+             latencies_us.size(), iops,
+             std::accumulate(latencies_us.begin(), latencies_us.end(), 0.0) / latencies_us.size(), *p99,
+             verified_byte_count);
 }
 
 void run_workloads(const WorkloadOptions& options, const std::vector<std::string>& uris) {

@@ -47,7 +47,10 @@ void NbdClient::queue_requests(Workload& workload) {
   const double now_s = get_time();
   while (const std::optional<Request> request = workload.start_request(now_s)) {
     nbd::Request& header = headers_[request->slot_index];
-    header = {.command = get_command(request->operation), .cookie = request->slot_index, .offset = request->offset, .length = request->length};
+    header = {.command = get_command(request->operation),
+              .cookie = request->slot_index,
+              .offset = request->offset,
+              .length = request->length};
     output_.push_back({&header, sizeof(header)});
     if (!request->data.empty()) output_.push_back({const_cast<uint8_t*>(request->data.data()), request->data.size()});
   }

@@ -131,8 +131,10 @@ int main(int argc, char** argv) {
   app.add_option("--duration", options.duration_s, "Seconds")->check(CLI::PositiveNumber);
   app.final_callback([&] {
     const uint64_t queued_bytes = uint64_t{options.gateway_count} * options.queue_depth * options.request_bytes;
-    if (options.request_bytes % fedpool::kBlockBytes != 0) throw CLI::ValidationError("--request-bytes", "must be a multiple of 4096");
-    if (queued_bytes > fedpool::roofline::Link::kBufferBytes / 2) throw CLI::ValidationError("--queue-depth", "must keep at most 128 MiB in flight");
+    if (options.request_bytes % fedpool::kBlockBytes != 0)
+      throw CLI::ValidationError("--request-bytes", "must be a multiple of 4096");
+    if (queued_bytes > fedpool::roofline::Link::kBufferBytes / 2)
+      throw CLI::ValidationError("--queue-depth", "must keep at most 128 MiB in flight");
     if (options.copy_count > options.server_count) throw CLI::ValidationError("--copies", "must not exceed --servers");
   });
   CLI11_PARSE(app, argc, argv);

@@ -34,7 +34,7 @@ class Job:
 
 def _make_jobs() -> dict[str, Job]:
     """Random writes come first, so that the reads find the stores fragmented."""
-    jobs = {}
+    jobs: dict[str, Job] = {}
     for job in (Job("write", 128), Job("read", 128)):
         four_volumes = replace(job, volume_count=4)
         # Each of three servers stores every write, and the only server answers every read.

@@ -39,6 +39,7 @@ Read these first:
 | | [large-disks](large-disks.md) | Catch-up, fences, repair and scrub at 1.5 TB |
 | | [hot-blocks](hot-blocks.md) | Writes that wait for the same block |
 | | [nbd-server](nbd-server.md) | The NBD front end |
+| | [slo-causes](slo-causes.md) | Each missed window traced to its cause, with a counterfactual |
 | Control plane | [market](market.md) | Bids, prices and packing |
 | | [stranded-resources](stranded-resources.md) | Selling 85% in any arrival order; each price by itself |
 | | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |
@@ -55,6 +56,8 @@ Read these first:
 | | [overload](overload.md) | The feedback loops that kept a large fleet saturated, and the cost of an idle server |
 | | [repair spread](repair-spread.md) | Over how many servers and racks to spread a pool |
 | Speed | [baseline](baseline.md) | The commit that later versions are measured against |
+| | [speed-prototypes](speed-prototypes.md) | Profiles, Vitastor, and prototypes of a faster data path; why not io_uring, UDP or leases |
+| | [speed-benchmark](speed-benchmark.md) | A cheap client, encrypted links and a measured roofline |
 | | [event-loop](event-loop.md) | The event loop and peer links |
 | | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |
 | | [polling](polling.md) | When an event loop polls, on fast and on slow devices |
@@ -70,6 +73,7 @@ Read these first:
 | | [least-privilege](least-privilege.md) | Gateway credentials, secret rotation, and clients that survive a gateway restart |
 | Verification | [simulation](simulation.md) | The seeded simulator and the bugs that it found |
 | | [judging-by-promises](judging-by-promises.md) | Checks without the product's quorum rules, and verdicts on the proofs |
+| | [slo-evaluation](slo-evaluation.md) | Incompressible data, full disks and aging by tenant requests |
 | | [history-check](history-check.md) | Recorded client histories on real processes |
 | | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |
 | Releases | [fix-costs](fix-costs.md) | What the fixes of 0.4.1 cost in speed |

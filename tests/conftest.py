@@ -6,7 +6,14 @@ from pathlib import Path
 
 import pytest
 
+from harness.directories import get_host_record_directory
+
 REPOSITORY = Path(__file__).parents[1]
+
+
+def pytest_configure() -> None:
+    """No server that a test starts, also without the harness, may use the host's default directory."""
+    os.environ["FEDPOOL_HOST_RECORD_DIR"] = get_host_record_directory()
 
 
 @pytest.fixture(scope="session")

@@ -56,6 +56,7 @@ Json make_json(const proto::ServerRecord& record) {
           {"rack", record.server().rack()},
           {"state", membership::get_state_name(record)},
           {"disk", membership::get_condition_name(offer.disk_condition())},
+          {"has_host_record", !offer.lacks_host_record()},
           {"maintenance_ms", record.maintenance_ms()},
           {"address", record.server().address()},
           {"id", format_server_id(record.server())},

@@ -3,7 +3,7 @@
 #include "admin/admin_client.h"
 #include "membership/server_record.h"
 #include "runtime/parallel.h"
-#include "server/disk_witness.pb.h"
+#include "server/rollback_detector.pb.h"
 
 namespace fedpool::admin {
 

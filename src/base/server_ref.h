@@ -26,13 +26,11 @@ inline bool is_same_ref(const proto::ServerRef& left, const proto::ServerRef& ri
 
 // If false, the shared memory of the other host may still vouch for a copy of the disk.
 inline bool has_same_address_and_host(const proto::ServerRef& left, const proto::ServerRef& right) {
-  return left.address() == right.address() &&
-         (left.host_id() == right.host_id() || left.host_id() == 0 || right.host_id() == 0);
-}
-
-// If false, the two ran on different storage, and so perhaps on two hosts that have the same address and identifier.
-inline bool has_same_disk_copy(const proto::ServerRef& left, const proto::ServerRef& right) {
-  return left.disk_copy_id() == right.disk_copy_id() || left.disk_copy_id() == 0 || right.disk_copy_id() == 0;
+  const auto may_be_equal = [](uint32_t left_id, uint32_t right_id) {
+    return left_id == right_id || left_id == 0 || right_id == 0;
+  };
+  return left.address() == right.address() && may_be_equal(left.host_id(), right.host_id()) &&
+         may_be_equal(left.host_record_id(), right.host_record_id());
 }
 
 // Whether `successor` is the server `former` with another disk. A namesake on another host may be a new server, beside

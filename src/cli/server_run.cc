@@ -10,10 +10,10 @@
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
 #include "cli/files.h"
+#include "cli/host_record_file.h"
 #include "cli/local_addresses.h"
 #include "cli/server_device.h"
 #include "cli/service_manager.h"
-#include "cli/storage_identity.h"
 #include "runtime/condition.h"
 #include "runtime/emulated_device.h"
 #include "server/server.h"
@@ -155,7 +155,8 @@ Status run_server(const Arguments& given_arguments) {
                                       .uses_unix_links = endpoint_options->uses_unix_links,
                                       .device_path = device_path,
                                       .host_id = compute_host_id(),
-                                      .storage_checksum = compute_storage_checksum(device_path)};
+                                      .open_host_record = std::bind_front(make_host_record_file, std::ref(runtime), arguments.get_text("--host-record-dir"), device_path),
+                                      .trusts_host_record = arguments.is_enabled("--trust-host-record")};
   return runtime.run(
       serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, std::move(termination)));
 }
@@ -183,6 +184,16 @@ Command make_server_run_command() {
        .help = "Directory for the data file and the measured profile; required, but with --instance it defaults to "
                "/var/lib/fedpool/INSTANCE",
        .value_name = "DIR"},
+      {.name = "--host-record-dir",
+       .type = ValueType::kPath,
+       .help = "Directory for the record that detects an old disk after a reboot; keep it off the data disk and out of "
+               "its backups",
+       .default_value = kDefaultHostRecordDirectory,
+       .environment_variable = "FEDPOOL_HOST_RECORD_DIR",
+       .value_name = "DIR"},
+      {.name = "--trust-host-record",
+       .help = "Let a disk that matches its host record count as intact 10s after a reboot, so that a power loss needs "
+               "no 'server confirm'; only for hosts that are never restored from an image"},
       {.name = "--device",
        .type = ValueType::kPath,
        .help = "Block device to use instead of a data file; one with foreign data is refused"},

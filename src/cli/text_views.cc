@@ -123,6 +123,7 @@ std::string format_server_notes(const proto::ServerRecord& record) {
     add_note(fmt::format("warning: copies of the disk run at {} and {}; stop the one that was started last",
                          record.server().address(), record.offer().clone_address()));
   }
+  if (record.offer().lacks_host_record()) add_note("warning: cannot keep its host record; its log has the cause");
   return notes;
 }
 
@@ -142,6 +143,7 @@ std::string format_text(const admin::ClusterStatus& status) {
   const proto::RackSummary fleet = admin::sum_racks(status.racks);
   std::vector<std::string> failures;
   std::vector<std::string> maintenance;
+  std::vector<std::string> unrecorded;
   for (const proto::RackSummary& rack : status.racks) {
     const auto add_rack = [&](std::vector<std::string>& items, uint32_t server_count) {
       if (server_count > 0)
@@ -149,6 +151,7 @@ std::string format_text(const admin::ClusterStatus& status) {
     };
     add_rack(failures, rack.down_count() - rack.maintenance_down_count());
     add_rack(maintenance, rack.maintenance_count());
+    add_rack(unrecorded, rack.no_host_record_count());
   }
 
   Table summary({"", ""});
@@ -156,6 +159,9 @@ std::string format_text(const admin::ClusterStatus& status) {
                                           status.racks.size(), status.racks.size() == 1 ? "" : "s")});
   if (!failures.empty()) summary.add_row({"Down", format_names(failures)});
   if (!maintenance.empty()) summary.add_row({"Maintenance", format_names(maintenance)});
+  if (!unrecorded.empty()) {
+    summary.add_row({"Warning", "no host record, so a reboot hides an old disk: " + format_names(unrecorded)});
+  }
   summary.add_row(
       {"Capacity", fmt::format("{} of {} granted ({})", format_size(fleet.granted_capacity_bytes()),
                                format_size(admin::get_usable_bytes(fleet)),

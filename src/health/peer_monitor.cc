@@ -313,7 +313,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.is_silent = peer.is_answer_due = false;
     peer.is_disk_stalled = heartbeat.is_disk_stalled();
     peer.state.server.set_host_id(heartbeat.host_id());  // Both change only with the incarnation.
-    peer.state.server.set_disk_copy_id(heartbeat.disk_copy_id());
+    peer.state.server.set_host_record_id(heartbeat.host_record_id());
     update_field(peer, peer.state.incarnation, Incarnation{heartbeat.incarnation()});
     update_field(peer, peer.state.is_draining, heartbeat.is_draining());
     update_field(peer, peer.state.has_undrained_grants, heartbeat.has_undrained_grants());
@@ -370,7 +370,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     heartbeat.set_server_id(local_.state.server.server_id());
     heartbeat.set_incarnation(to_number(local_.state.incarnation));
     heartbeat.set_host_id(local_.state.server.host_id());
-    heartbeat.set_disk_copy_id(local_.state.server.disk_copy_id());
+    heartbeat.set_host_record_id(local_.state.server.host_record_id());
     heartbeat.set_is_disk_stalled(is_disk_stalled_ && is_disk_stalled_());
     heartbeat.set_is_draining(local_.state.is_draining);
     heartbeat.set_has_undrained_grants(local_.state.has_undrained_grants);

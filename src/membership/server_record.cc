@@ -16,6 +16,7 @@ constexpr size_t kMaxEncodedBytes = 768;
 bool is_valid_name(std::string_view name) { return validate_name(name).ok(); }
 
 void add_to_summary(const proto::ServerOffer& offer, proto::RackSummary& summary) {
+  summary.set_no_host_record_count(summary.no_host_record_count() + offer.lacks_host_record());
   if (offer.state() == proto::ServerOffer::DRAINING) {
     summary.set_draining_count(summary.draining_count() + 1);
   } else if (offer.state() == proto::ServerOffer::DRAINED) {

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "replication/member_identity.h"
 #include "replication/quorum.h"
 
 namespace fedpool::replication {
@@ -153,18 +154,23 @@ proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment) {
 
 proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerRef& server, Incarnation incarnation,
                                  const std::function<bool(const ShardMember&)>& has_writes_of,
-                                 uint64_t confirmation_id) {
+                                 const proto::DiskEvidence& evidence) {
   config = renew_config(std::move(config));
   update_members(config, [&](ShardMember& member) {
     if (member.server().server_id() != server.server_id()) return;
     const ShardMember::DiskState state = get_disk_state(config, member);
     const bool is_pause = Incarnation{member.incarnation()} == incarnation || (has_writes_of && has_writes_of(member));
+    // A match continues the previous incarnation, and so does not repair what that one has lacked.
+    const bool was_matched = state == ShardMember::INTACT || member.matches_host_record() ||
+                             FEDPOOL_PLANTED_BUG("host_record_repairs_unverified_disk");
+    const bool is_matched = was_matched && matches_member(evidence, member);
     if (member.server().rack() != server.rack()) member.set_rack_change_number(config.number());
     *member.mutable_server() = server;
     member.set_incarnation(to_number(incarnation));
     if (is_pause) return set_disk_state(member, state);
     require_catch_up(config, member, state == ShardMember::OLD ? state : ShardMember::UNVERIFIED);
-    member.set_outdated_confirmation_id(confirmation_id);
+    member.set_outdated_confirmation_id(get_confirmation_id(evidence));
+    member.set_matches_host_record(is_matched);
   });
   return config;
 }
@@ -181,11 +187,15 @@ proto::ShardConfig record_replacement(proto::ShardConfig config, GrantId grant_i
   return config;
 }
 
+bool is_complete_if_intact(const proto::ShardConfig& config, GrantId grant_id) {
+  return !config.has_lost_majority() &&
+         (find_grant(config.replicas(), to_number(grant_id)) != nullptr ||
+          (config.is_standby_voter() && GrantId{config.standbys(0).grant_id()} == grant_id));
+}
+
 proto::ShardConfig record_disk_state(proto::ShardConfig config, GrantId grant_id, ShardMember::DiskState state) {
   config = renew_config(std::move(config));
-  const bool was_complete = !config.has_lost_majority() &&
-                            (find_grant(config.replicas(), to_number(grant_id)) != nullptr ||
-                             (config.is_standby_voter() && GrantId{config.standbys(0).grant_id()} == grant_id));
+  const bool was_complete = is_complete_if_intact(config, grant_id);
   update_members(config, [&](ShardMember& member) {
     if (GrantId{member.grant_id()} != grant_id) return;
     set_disk_state(member, state);

@@ -30,14 +30,16 @@ proto::ShardConfig renew_config(proto::ShardConfig config, uint64_t increment = 
 
 // Admits a restarted server, possibly at a new address or in a new rack. It answers nothing for the shard until it has
 // this config. If `has_writes_of` the incarnation that `config` names, the restart counts as a pause. Otherwise the
-// server's members must catch up, and the server's present `confirmation_id` does not make them intact.
+// server's members must catch up, and only a later change of `evidence` makes them intact: see verifies_member().
 proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerRef& server, Incarnation incarnation,
                                  const std::function<bool(const proto::ShardMember&)>& has_writes_of = nullptr,
-                                 uint64_t confirmation_id = 0);
+                                 const proto::DiskEvidence& evidence = proto::DiskEvidence::default_instance());
 
 // Lets no process act as the server's members until rejoin_server(). Their joined_number becomes the new number.
 proto::ShardConfig suspend_server(proto::ShardConfig config, const proto::ServerRef& server);
 
+// Whether the member needs no synchronization if its disk has every write that it has acknowledged.
+[[nodiscard]] bool is_complete_if_intact(const proto::ShardConfig& config, GrantId grant_id);
 // Records what has become known about the disk of the incarnation that `config` names.
 proto::ShardConfig record_disk_state(proto::ShardConfig config, GrantId grant_id, proto::ShardMember::DiskState state);
 // Sets ShardMember.is_replaced.

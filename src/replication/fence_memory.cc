@@ -2,7 +2,6 @@
 
 #include <atomic>
 
-#include "base/server_ref.h"
 #include "base/test_hooks.h"
 #include "replication/member_identity.h"
 
@@ -45,14 +44,11 @@ uint64_t FenceMemory::get_epoch(GrantId grant_id) const {
 }
 
 bool FenceMemory::may_resume(const proto::ShardMember& member) const {
-  return slots_.contains(GrantId{member.grant_id()}) && has_rack_of(member) && has_writes_of(member);
+  return slots_.contains(GrantId{member.grant_id()}) && has_writes_of(member);
 }
 
-// At another address or on other storage, this process may run on a clone of the disk, beside the original.
 bool FenceMemory::may_resume_after_reboot(const proto::ShardMember& member) const {
-  const bool is_original =
-      has_same_address_and_host(member.server(), server_) && has_same_disk_copy(member.server(), server_);
-  return (is_original || has_writes_of(member)) && member.disk_state() != proto::ShardMember::REMOVED &&
+  return !may_be_clone(server_, evidence_, member) && member.disk_state() != proto::ShardMember::REMOVED &&
          !is_suspended(member) && !evidence_.is_rolled_back();
 }
 

@@ -35,7 +35,9 @@ class FenceMemory {
   [[nodiscard]] bool has_rack_of(const proto::ShardMember& member) const {
     return member.server().rack() == server_.rack();
   }
-  [[nodiscard]] bool is_disk_confirmed() const { return evidence_.is_confirmed(); }
+  // Whether the operator vouches for the disk, by `server confirm` or `--trust-host-record`.
+  [[nodiscard]] bool is_disk_confirmed() const { return evidence_.is_confirmed() || evidence_.is_host_record_trusted(); }
+  [[nodiscard]] const proto::DiskEvidence& get_evidence() const { return evidence_; }
 
  private:
   // Returns whether the page was full at some time, so that another may follow.

@@ -116,7 +116,7 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_r
   if (!is_resumed && resumption_record_.is_superseded()) index_.reset();
   needs_recovery_ = is_resumed && !FEDPOOL_PLANTED_BUG("resume_without_recovery");
   is_read_only_ = is_read_only;
-  is_in_other_rack_ = is_resumed && !context_.fences->has_rack_of(*quorum_->get_members()[*index]);
+  is_in_other_rack_ = is_active() && context_.fences && !context_.fences->has_rack_of(*quorum_->get_members()[*index]);
   const uint64_t first_epoch = std::max(min_epoch_, get_base_epoch(config.number()));
   if (is_active()) epoch_record_.raise_epoch(first_epoch);
   if (is_active() || was_active || inherited_epoch_ != 0) remember_epoch(first_epoch);
@@ -175,7 +175,16 @@ void Member::deactivate() {
 bool Member::is_current() const {
   if (!is_active() || is_unverified()) return false;
   if (FEDPOOL_PLANTED_BUG("no_restart_merge") && quorum_->get_replicas()[*index_]) return true;
-  return std::max(converged_number_, recovered_number_) >= joined_number_;
+  return std::max(converged_number_, recovered_number_) >= joined_number_ || is_verified_since_rejoin();
+}
+
+// A manager would record that, but the one that has readmitted the member may be gone.
+bool Member::is_verified_since_rejoin() const {
+  const proto::ShardMember& entry = *quorum_->get_members()[*index_];
+  return context_.fences && verifies_member(context_.fences->get_evidence(), entry) &&
+         get_disk_state(get_config(), entry) == proto::ShardMember::UNVERIFIED &&
+         is_complete_if_intact(get_config(), grant_id_) && !resumption_record_.is_superseded() &&
+         !FEDPOOL_PLANTED_BUG("verification_needs_manager");
 }
 
 void Member::mark_recovered() {

@@ -39,6 +39,7 @@ struct MemberContext {
   LayoutRecorder record_layout;
   std::unique_ptr<FenceMemory> fences;
   ResumptionHooks resumption_hooks;
+  HostRecordSync sync_host_record = []() -> Task<> { co_return; };
   StepQueue sync_steps{runtime};
 };
 
@@ -215,6 +216,7 @@ class Member {
   };
 
   void install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed, bool is_read_only = false);
+  [[nodiscard]] bool is_verified_since_rejoin() const;
   void wake_waiters();
   [[nodiscard]] std::string get_seal_key(std::optional<VolumeId> volume_id) const;
 

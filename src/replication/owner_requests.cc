@@ -166,6 +166,10 @@ Version get_first_skipped(const RequestHeader& header) {
 
 Task<Result<store::BlockData>> serve_probe(Member& member, const RequestHeader& header) {
   if ((header.flags & RequestHeader::kQuorumMissed) != 0) member.mark_quorum_missed();
+  if ((header.probe_flags & RequestHeader::kSyncHostRecord) != 0) {
+    co_await member.get_context().sync_host_record();
+    co_return store::BlockData();
+  }
   Task<Result<ExtentList>> lookup =
       (header.probe_flags & RequestHeader::kStoredVersions) != 0
           ? member.read_stored_extents(header.volume_id, header.blocks)
@@ -372,6 +376,7 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   release_settled_writes(member, volume_id, decode_object<Version>(to_bytes(request.commit_state().watermark())));
   // Finds a new seal empty while few writes follow it, so that later fences need not search for its versions.
   (co_await read_tail(member, volume_id, 0)).IgnoreError();
+  if (request.syncs_host_record()) co_await member.get_context().sync_host_record();
   co_return proto::SealRequest::Response();
 }
 

@@ -52,6 +52,9 @@ struct ReplicaStatus {
 // server. Returns the block count of that catalog.
 using LayoutRecorder = std::function<Task<Result<uint64_t>>(proto::ShardConfig config, VolumeId, uint64_t block_count)>;
 
+// Returns once a rollback of any commit that has completed would be detected after a reboot too.
+using HostRecordSync = std::function<Task<>()>;
+
 // What a member that resumes without a manager asks of the control plane. Either may be empty.
 struct ResumptionHooks {
   // Returns the server's address according to gossip, or else the given one.
@@ -93,6 +96,7 @@ class ReplicaHost {
   // Lets the members resume under the configs of earlier incarnations. Call before add_replica().
   virtual void set_fence_memory(std::unique_ptr<FenceMemory> fences) = 0;
   virtual void set_resumption_hooks(const ResumptionHooks& /*hooks*/) {}
+  virtual void set_host_record_sync(const HostRecordSync& /*sync*/) {}
 };
 
 }  // namespace fedpool::replication

@@ -143,6 +143,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   void set_fence_memory(std::unique_ptr<FenceMemory> fences) override { context_.fences = std::move(fences); }
 
   void set_resumption_hooks(const ResumptionHooks& hooks) override { context_.resumption_hooks = hooks; }
+  void set_host_record_sync(const HostRecordSync& sync) override { context_.sync_host_record = sync; }
 
   void set_status_listener(std::function<void(PoolId, GrantId)> listener) override {
     context_.status_listener = std::move(listener);

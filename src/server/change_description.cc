@@ -5,7 +5,7 @@
 #include "directory/directory.pb.h"
 #include "membership/gateway_access.h"
 #include "rpc/endpoint.h"
-#include "server/disk_witness.pb.h"
+#include "server/rollback_detector.pb.h"
 #include "server/server.pb.h"
 
 namespace fedpool::server {

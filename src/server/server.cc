@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/names.h"
+#include "base/test_hooks.h"
 #include "directory/directory_client.h"
 #include "directory/directory_service.h"
 #include "market/market_service.h"
@@ -10,14 +11,18 @@
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
 #include "server/access_policy.h"
-#include "server/disk_witness.h"
 #include "server/name_guard.h"
+#include "server/rollback_detector.h"
 #include "shaper/store_pacing.h"
 
 namespace fedpool::server {
 namespace {
 
 constexpr Duration kOfferInterval = 1s;
+// A rebooted server recovers from its peers for this long before it trusts its host record, which limits the damage
+// of a restore that the operator has wrongly excluded.
+constexpr Duration kPeerRecoveryTimeout = 10s;
+constexpr Duration kCatchUpPollInterval = 50ms;
 // The published used_bytes follows the store in steps of this fraction of itself, so that writes cause little gossip.
 constexpr uint64_t kUsedBytesResolution = 100;
 
@@ -80,14 +85,17 @@ class StorageServer final : public Server {
     is_first_start_ = store_->list_metadata("").empty();
     // A start that cannot listen must not enter the history. This also waits for the exit of a predecessor.
     FEDPOOL_CO_RETURN_IF_ERROR(runtime_.get_network().listen(options_.listen_address, [](auto&&...) {}).status());
-    co_await witness_.start(runtime_, *store_, options_.device_path, options_.advertised_address, options_.host_id,
-                            options_.storage_checksum, incarnation_);
+    detector_.emplace(runtime_, *store_,
+                      RollbackDetector::Options{
+                          options_.device_path, options_.advertised_address, options_.host_id, incarnation_,
+                          options_.open_host_record ? options_.open_host_record(store_->get_server_id()) : nullptr});
+    co_await detector_->start();
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
     ref_.set_address(options_.advertised_address);
     ref_.set_host_id(options_.host_id);
-    ref_.set_disk_copy_id(witness_.get_disk_copy_id());
+    ref_.set_host_record_id(detector_->get_host_record_id());
     // There is no suspension point from here on, so no peer sees a server with only some of its methods.
     FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane());
     co_return start_control_plane();
@@ -96,18 +104,18 @@ class StorageServer final : public Server {
   Task<> prepare_shutdown() override {
     co_await group_host_->transfer_leaderships();
     co_await agent_->announce_stop();
+    co_await detector_->sync_host_record();
   }
 
   Task<> wait_for_repairs() override { return agent_->wait_for_repairs(); }
 
   Status confirm_disk() override {
-    FEDPOOL_RETURN_IF_ERROR(witness_.confirm_disk());
-    group_host_->handle_evidence_change();
-    agent_->schedule_reports();
+    FEDPOOL_RETURN_IF_ERROR(detector_->confirm_disk());
+    publish_evidence();
     return absl::OkStatus();
   }
 
-  [[nodiscard]] const proto::DiskEvidence& get_disk_evidence() const override { return witness_.get_evidence(); }
+  [[nodiscard]] const proto::DiskEvidence& get_disk_evidence() const override { return detector_->get_evidence(); }
   [[nodiscard]] const proto::ServerRef& get_ref() const override { return ref_; }
   [[nodiscard]] Incarnation get_incarnation() const override { return incarnation_; }
   [[nodiscard]] const market::Ledger& get_ledger() const override { return *ledger_; }
@@ -152,11 +160,13 @@ class StorageServer final : public Server {
     endpoint_ = *std::move(endpoint);
     replica_host_ =
         options_.factories.make_replica_host(runtime_, *endpoint_, *store_, *store_, *shaper_, incarnation_);
-    // The memory of this host may still vouch for another disk, so an unrecorded process resumes no more than a clone.
+    // Shared memory that lacks this incarnation may still vouch for another disk. No address matches the cleared one, so
+    // the members count as possible clones, and do not resume without a manager.
     proto::ServerRef proven_ref = ref_;
-    if (!witness_.is_recorded_on_host()) proven_ref.clear_address();
+    if (!detector_->has_host_memory()) proven_ref.clear_address();
     replica_host_->set_fence_memory(std::make_unique<replication::FenceMemory>(
-        runtime_, witness_.get_fence_memory_key(), std::move(proven_ref), witness_.get_evidence()));
+        runtime_, detector_->get_fence_memory_key(), std::move(proven_ref), detector_->get_evidence()));
+    replica_host_->set_host_record_sync([this] { return detector_->sync_host_record(); });
     ledger_.emplace(runtime_, *store_, *shaper_,
                     market::LedgerOptions{.server = ref_,
                                           .incarnation = incarnation_,
@@ -180,13 +190,13 @@ class StorageServer final : public Server {
                                              return shaper_->get_device_health().is_stalled;
                                            }});
     group_host_ =
-        consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_, witness_.get_evidence());
+        consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_, detector_->get_evidence());
     directory_service_ = directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, *store_,
                                                             options_.join_addresses);
     directory_.emplace(runtime_, *endpoint_, options_.advertised_address);
     auction_.emplace(runtime_, *endpoint_, *membership_);
     context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,
-                     witness_.get_evidence(), store_->get_metadata_capacity_bytes(),
+                     detector_->get_evidence(), store_->get_metadata_capacity_bytes(),
                      is_first_start_ ? TimePoint::min() : runtime_.get_time());
     agent_.emplace(*context_, *ledger_, *replica_host_, *shaper_, *store_);
     FEDPOOL_RETURN_IF_ERROR(agent_->start(is_first_start_, [this] { publish_offer(); }));
@@ -205,7 +215,32 @@ class StorageServer final : public Server {
           co_return proto::ConfirmDiskRequest::Response();
         });
     publish_offer();
+    if (detector_->has_recorded_rollback()) tasks_.spawn(erase_rollback_after_catch_up());
+    if (options_.trusts_host_record) tasks_.spawn(trust_host_record_after_delay());
     return absl::OkStatus();
+  }
+
+  // A permanent verdict would prevent the resumption and `server confirm` after every later reboot.
+  Task<> erase_rollback_after_catch_up() {
+    const auto is_current = [this](const auto& grant) {
+      return replica_host_->get_status(grant.first).value_or(replication::ReplicaStatus()).is_current;
+    };
+    while (!std::ranges::all_of(ledger_->get_grants(), is_current) || FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
+      co_await sleep_for(runtime_, kCatchUpPollInterval);
+    }
+    co_await detector_->erase_recorded_rollback();
+  }
+
+  Task<> trust_host_record_after_delay() {
+    co_await sleep_for(runtime_, kPeerRecoveryTimeout);
+    if (!detector_->has_untrusted_match()) co_return;
+    detector_->trust_host_record();
+    publish_evidence();
+  }
+
+  void publish_evidence() {
+    group_host_->handle_evidence_change();
+    agent_->schedule_reports();
   }
 
   rpc::ResponseTask<proto::AnnounceStopRequest> handle_request(proto::AnnounceStopRequest request) {
@@ -250,6 +285,7 @@ class StorageServer final : public Server {
     offer.set_disk_condition(agent_ ? agent_->get_disk_condition() : proto::DISK_CONDITION_NORMAL);
     if (offer.disk_condition() == proto::DISK_CONDITION_CLONED)
       offer.set_clone_address(membership_->get_clone_address().substr(0, kMaxNameLength));
+    offer.set_lacks_host_record(!detector_->has_host_record());
     offer.set_used_bytes(published_used_bytes_);
     const auto [used_metadata_bytes, free_metadata_bytes] = ledger_->get_metadata_usage();
     offer.set_used_metadata_bytes(used_metadata_bytes);
@@ -280,7 +316,7 @@ class StorageServer final : public Server {
   Incarnation incarnation_;
   proto::ServerRef ref_;
   uint64_t published_used_bytes_ = 0;
-  DiskWitness witness_;
+  std::optional<RollbackDetector> detector_;  // Outlives the store, which writes to its memory.
   std::string secondary_secret_peer_;
   std::vector<rpc::SecretKey> reviewed_keys_;  // The keys for which secondary_secret_peer_ was determined.
   ServerAccessPolicy access_policy_{
@@ -307,6 +343,7 @@ class StorageServer final : public Server {
   std::optional<NameGuard> name_guard_;
   rpc::Registration confirm_registration_;
   Timer offer_timer_;
+  TaskScope tasks_;
 };
 
 }  // namespace

@@ -40,7 +40,12 @@ struct ServerOptions {
   bool uses_unix_links = false;       // See rpc::EndpointOptions.
   std::string device_path;            // A copy of the disk at another path has no evidence from the original.
   uint32_t host_id = 0;               // See proto::ServerRef.
-  uint32_t storage_checksum = 0;      // Identifies what stores the disk, and differs for a copy. 0 if unknown.
+  // Returns the device of kHostRecordBytes with that server's host record. Empty: the host keeps none.
+  std::function<std::shared_ptr<Device>(ServerId)> open_host_record;
+  // Lets a disk that matches its host record count as intact after a reboot, so that a power cycle needs no operator.
+  // Off by default, because the restore of a whole host can then lose acknowledged writes. Turn it on for hosts that
+  // are never restored from an image. See journal/host-record.md.
+  bool trusts_host_record = false;
   // Called at most once, from the event loop, after a device write or sync has failed or if another server has the
   // name. The caller must then destroy the server, and may do so inside the callback.
   std::function<void(const Status&)> handle_fatal_error;
@@ -54,11 +59,11 @@ class Server {
   virtual ~Server() = default;
 
   // Hands its leaderships to other servers, and tells the managers, so that a planned stop causes neither an election
-  // nor a move. Returns within two seconds.
+  // nor a move. Returns within four seconds.
   virtual Task<> prepare_shutdown() = 0;
   // Call after the removal of this server. Returns once no pool needs it as the source of a repair.
   virtual Task<> wait_for_repairs() = 0;
-  // Accepts the operator's assertion that the disk was not restored from a copy. See DiskWitness::confirm_disk.
+  // Accepts the operator's assertion that the disk was not restored from a copy. See RollbackDetector::confirm_disk.
   virtual Status confirm_disk() = 0;
 
   [[nodiscard]] virtual const proto::ServerRef& get_ref() const = 0;

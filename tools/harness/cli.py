@@ -6,6 +6,8 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+from harness.directories import get_host_record_directory
+
 JsonObject = dict[str, Any]
 
 
@@ -21,6 +23,7 @@ class Cli:
         self.command_prefix: list[str] = []
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("FEDPOOL_")}
         self.environment["FEDPOOL_CONFIG"] = os.devnull
+        self.environment["FEDPOOL_HOST_RECORD_DIR"] = get_host_record_directory()
         if join:
             self.environment["FEDPOOL_JOIN"] = join
         if secret_file:

@@ -291,7 +291,9 @@ class Fleet:
         """Return a Cli that runs on the host of the node, with its binary and environment."""
         node = self.nodes[name]
         cli = Cli(node.binary)
-        cli.environment = self.cli.environment | node.environment
+        # Unlike the flag, the variable suits earlier releases too.
+        host_environment = {"FEDPOOL_HOST_RECORD_DIR": str(node.host.host_record_directory)}
+        cli.environment = self.cli.environment | host_environment | node.environment
         cli.command_prefix = node.host.get_command_prefix()
         return cli
 

@@ -17,6 +17,7 @@ class Host:
         self.address = address
         # Stands for the system disk: it survives a reboot, and no copy of a data directory includes it.
         self.system_directory = system_directory
+        self.host_record_directory = system_directory / "fedpool-host"
         system_directory.mkdir(parents=True)
 
     def get_command_prefix(self) -> list[str]:

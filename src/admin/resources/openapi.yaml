@@ -441,6 +441,7 @@ components:
         rack: {type: string}
         state: {type: string, enum: [up, slow, stalled, cloned, draining, drained, maintenance, down]}
         disk: {type: string, enum: [normal, slow, stalled, cloned]}
+        has_host_record: {type: boolean, description: "If false, a reboot of this server hides an old disk."}
         maintenance_ms: {type: integer, description: "The rest of the maintenance window, or 0."}
         address: {type: string}
         id: {type: string, description: "Identity of the disk."}

@@ -141,22 +141,30 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   request.set_volume_id(to_number(state.volume_id));
   request.set_epoch(ownership.get_epoch());
   *request.mutable_commit_state() = commit_state.to_message();
+  proto::SealRequest sync_request = request;
+  sync_request.set_syncs_host_record(!FEDPOOL_PLANTED_BUG("seal_without_host_record"));
   MemberSet sealed;
+  MemberSet recorded;
   MemberSet full;
+  // Without a write quorum, the seal survives an old disk only if that disk is detected.
+  const auto is_stored = [&] { return route.is_write_quorum(sealed) || route.is_majority(recorded); };
   replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
-    const Status status =
-        (co_await route.call_member(state.gateway.endpoint, index, request, route.extend_timeout(kSealTimeout)))
-            .status();
+    const Duration timeout = route.extend_timeout(kSealTimeout);
+    Status status = (co_await route.call_member(state.gateway.endpoint, index, request, timeout)).status();
     sealed[index] = status.ok();
     full[index] = absl::IsResourceExhausted(status);
+    if (status.ok() && !is_stored()) {
+      status = (co_await route.call_member(state.gateway.endpoint, index, sync_request, timeout)).status();
+      recorded[index] = status.ok();
+    }
     if (absl::IsFailedPrecondition(status)) ownership.end_epoch();
   });
   const auto lacks_space = [&] {
     const MemberSet expected = calls.get_pending() & ~ownership.get_stalled_members();
     return !route.is_majority(sealed | expected) && route.is_majority(sealed | full);
   };
-  co_await calls.wait_until([&] { return ownership.has_ended() || route.is_majority(sealed) || lacks_space(); });
-  if (route.is_majority(sealed)) co_return absl::OkStatus();
+  co_await calls.wait_until([&] { return ownership.has_ended() || is_stored() || lacks_space(); });
+  if (is_stored()) co_return absl::OkStatus();
   if (lacks_space())
     co_return absl::ResourceExhaustedError(fmt::format("{} members have no space for the seal", full.count()));
   co_return absl::UnavailableError(fmt::format("only {} members stored the seal", sealed.count()));

@@ -38,7 +38,8 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
   while (!route_.is_write_quorum(requests_.get_succeeded())) {
     if (ownership_->has_ended()) co_return make_epoch_ended_error();
     const bool is_delay_known = goal == Goal::kReadable && ownership_->has_delayed_rewrite();
-    if (route_.is_majority(requests_.get_succeeded()) && (is_delay_known || is_write_quorum_delayed(timer))) {
+    if (route_.is_majority(requests_.get_succeeded()) && (is_delay_known || is_write_quorum_delayed(timer)) &&
+        sync_host_records()) {
       FEDPOOL_COVER("client.readable_without_write_quorum");
       if (goal == Goal::kReadable || FEDPOOL_PLANTED_BUG("acknowledge_on_majority")) break;
       ownership_->get_state().commit_state.mark_incomplete(get_version());
@@ -60,6 +61,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
       ownership_->get_state().locator.handle_stalled_write(requests_.get_failed());
     }
     requests_.reset_members(requests_.get_failed());
+    if (record_syncs_) record_syncs_->reset_members(record_syncs_->get_failed());
   }
   if (goal == Goal::kReadable && !route_.is_write_quorum(requests_.get_succeeded())) {
     if (timer.get_elapsed_time() >= kMaxReadDelay) ownership_->record_delayed_rewrite();
@@ -70,6 +72,21 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     send_probes(requests_.get_succeeded(), /*flags=*/0, replication::RequestHeader::kIdle);
   }
   co_return absl::OkStatus();
+}
+
+// Without a write quorum, a value that was read survives an old disk only if that disk is detected. Asks the holders to
+// sync their host records, and returns whether a majority has done so.
+bool QuorumWrite::sync_host_records() {
+  if (FEDPOOL_PLANTED_BUG("read_without_host_record")) return true;
+  if (!record_syncs_) {
+    record_syncs_ = std::make_unique<MemberRequests>(*ownership_, replication::FrameType::kProbe,
+                                                     requests_.get_header().blocks, options_, wakeup_);
+    record_syncs_->get_header().probe_flags = replication::RequestHeader::kSyncHostRecord;
+  }
+  for (const size_t index : MemberIndices(requests_.get_succeeded() & record_syncs_->get_unsent())) {
+    record_syncs_->send_request(index);
+  }
+  return route_.is_majority(record_syncs_->get_succeeded());
 }
 
 // The write may be read, and no later epoch need revisit it, so the members must complete its copies.

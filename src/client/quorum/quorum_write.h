@@ -26,6 +26,7 @@ class QuorumWrite {
   [[nodiscard]] bool may_be_stored() const { return !requests_.is_refused_by_all(); }
 
  private:
+  [[nodiscard]] bool sync_host_records();
   void report_missed_quorum();
   void send_probes(MemberSet members, uint8_t flags, uint16_t probe_flags);
   void send_requests(const HedgeTimer& timer, MemberSet late);
@@ -43,6 +44,7 @@ class QuorumWrite {
   UncommittedWrite uncommitted_;
   Ownership::Wakeup wakeup_;
   MemberRequests requests_;
+  std::unique_ptr<MemberRequests> record_syncs_;
   bool has_reported_missed_quorum_ = false;
 };
 

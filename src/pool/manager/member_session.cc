@@ -33,7 +33,8 @@ bool replace_report(proto::GrantReport& known, const proto::GrantReport& report)
 bool has_same_state(const MemberView& view, const proto::MemberReport& report) {
   const uint64_t confirmation_id = get_confirmation_id(view.disk_evidence);
   return view.has_report && view.is_draining == report.is_draining() && view.is_slow == report.is_slow() &&
-         confirmation_id == get_confirmation_id(report.disk_evidence());
+         confirmation_id == get_confirmation_id(report.disk_evidence()) &&
+         view.disk_evidence.is_host_record_trusted() == report.disk_evidence().is_host_record_trusted();
 }
 
 bool has_announced_stop(const ManagerContext& context, const health::PeerState& peer) {

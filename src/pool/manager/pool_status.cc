@@ -73,7 +73,7 @@ struct Problem {
     if (!restarted_servers.empty()) clauses.push_back(format_names(restarted_servers) + " not yet readmitted");
     if (!suspended_servers.empty()) {
       clauses.push_back(format_names(suspended_servers) +
-                        " rebooted at a new address, on another host or on other storage, which may be a clone");
+                        " rebooted on another host or without its host record, which may be a clone");
     }
     if (has_shared_rack) clauses.emplace_back("replicas share a rack since a server changed its rack");
     if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : fallback;
@@ -90,7 +90,7 @@ struct Problem {
     if (silent_servers.empty() && lost_servers.empty()) return "";
     if (!restarted_servers.empty()) return fmt::format("; if this lasts, {}", kConfirmationRemedy);
     if (!suspended_servers.empty())
-      return "; restore the servers, or start the rebooted one at its former address and host, from its original disk";
+      return "; restore the servers, or start the rebooted one at its former address and host, with its host record";
     return "; restore the servers, or declare them permanently gone with `fedpool server remove`";
   }
 };

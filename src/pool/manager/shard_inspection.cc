@@ -9,6 +9,7 @@
 #include "pool/manager/layout_collection.h"
 #include "pool/manager/pool_status.h"
 #include "pool/reconciler/shard_availability.h"
+#include "replication/member_identity.h"
 
 namespace fedpool::pool {
 namespace {
@@ -75,7 +76,7 @@ bool awaits_confirmation(const CollectedLayout& collected, const proto::ShardMem
   if (report == collected.reports.end()) return false;
   const proto::DiskEvidence& evidence = report->second.disk_evidence();
   return !evidence.is_confirmed() && !evidence.is_rolled_back() &&
-         has_same_address_and_host(report->second.server(), member.server());
+         !replication::may_be_clone(report->second.server(), evidence, member);
 }
 
 void add_outage(proto::PoolStatus& status, proto::PoolState state, const Outage& outage, std::string_view effect) {

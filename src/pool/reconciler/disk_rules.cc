@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "base/disk_evidence.h"
 #include "base/test_hooks.h"
 #include "pool/reconciler/shard_availability.h"
 #include "pool/reconciler/shard_rules.h"
+#include "replication/member_identity.h"
 
 namespace fedpool::pool {
 namespace {
@@ -22,13 +22,9 @@ ShardMember::DiskState observe_disk(const Observations& observations, const Shar
   if (!view.is_reachable() || view.is_busy) return recorded;
   const proto::GrantReport* report = observations.find_report(member.server(), GrantId{member.grant_id()});
   if (report == nullptr || report->is_superseded()) return ShardMember::OLD;
-  if (recorded != ShardMember::UNVERIFIED || report->is_current() ||
-      view.peer.incarnation != Incarnation{member.incarnation()}) {
-    return recorded;
-  }
-  if (view.disk_evidence.is_rolled_back()) return ShardMember::OLD;
-  const uint64_t confirmation_id = get_confirmation_id(view.disk_evidence);
-  return confirmation_id != 0 && confirmation_id != member.outdated_confirmation_id() ? ShardMember::INTACT : recorded;
+  if (recorded != ShardMember::UNVERIFIED || view.peer.incarnation != Incarnation{member.incarnation()}) return recorded;
+  if (replication::verifies_member(view.disk_evidence, member)) return ShardMember::INTACT;
+  return view.disk_evidence.is_rolled_back() && !report->is_current() ? ShardMember::OLD : recorded;
 }
 
 // Makes durable what only the members' reports show: they have caught up since their restart.

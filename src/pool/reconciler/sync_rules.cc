@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/disk_evidence.h"
 #include "base/quantity.h"
 #include "base/server_ref.h"
 #include "base/test_hooks.h"
@@ -26,12 +25,9 @@ bool has_writes_of(const MemberView& view, const proto::ShardMember& member) {
           !FEDPOOL_PLANTED_BUG("pool.ignore_disk_evidence"));
 }
 
-// Whether the process of `view` may run on a copy of the disk, while the original runs at the address of `member`.
 bool may_be_clone(const MemberView& view, const proto::ShardMember& member) {
-  // A confirmation asserts that the disk is no copy, although its storage reports another identity.
-  const bool is_same_copy = has_same_disk_copy(view.peer.server, member.server()) || view.disk_evidence.is_confirmed();
-  return (!is_same_copy || !has_same_address_and_host(view.peer.server, member.server())) &&
-         view.peer.incarnation != Incarnation{member.incarnation()} && !has_writes_of(view, member);
+  return view.peer.incarnation != Incarnation{member.incarnation()} &&
+         replication::may_be_clone(view.peer.server, view.disk_evidence, member);
 }
 
 // Whether `peer` serves under no config that names the original of the suspended `member`. Only one disk is cloned or
@@ -61,7 +57,7 @@ bool may_original_serve(const ShardEditor& editor, const proto::ShardMember& mem
 // A config may have been stored without these.
 bool lacks_identifiers(const proto::ServerRef& recorded, const proto::ServerRef& reported) {
   return (recorded.host_id() == 0 && reported.host_id() != 0) ||
-         (recorded.disk_copy_id() == 0 && reported.disk_copy_id() != 0);
+         (recorded.host_record_id() == 0 && reported.host_record_id() != 0);
 }
 
 // Returns the first member whose server has a new incarnation or ServerRef, holds all its grants of the shard, and can
@@ -237,7 +233,7 @@ void admit_members(ShardEditor& editor) {
     FEDPOOL_COVER("pool.rejoin");
     editor.set_config(replication::rejoin_server(editor.get_config(), view.peer.server, view.peer.incarnation,
                                                  std::bind_front(has_writes_of, std::cref(view)),
-                                                 get_confirmation_id(view.disk_evidence)));
+                                                 view.disk_evidence));
   }
   if (should_compare_members(editor, committed_number)) {
     editor.set_config(replication::request_comparison(editor.get_config()));

@@ -49,7 +49,7 @@ void LogMonitor::check_commit(SimulatedServer& server, const consensus::Group& g
   check_condition(position->second == hash, "different entry");
   if (!is_new) return;
   if (!entry.has_command() && group.get_voters().size() == 1) {
-    sole_voter_images_.push_back({&server, group.get_id(), server.get_device().get_image()});
+    sole_voter_images_.push_back({&server, group.get_id(), server.copy_host()});
   }
   if (entry.has_config()) log.config = entry.config();
   for (auto& [other_generation, other] : logs) {

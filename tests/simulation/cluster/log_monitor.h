@@ -15,7 +15,7 @@ class LogMonitor {
   struct SoleVoterImage {
     SimulatedServer* server;
     consensus::GroupId group_id;
-    DiskImage image;
+    HostImage image;
   };
 
   // Call it before `server` starts. Both must stay at their addresses.

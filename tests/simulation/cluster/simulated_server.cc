@@ -1,6 +1,7 @@
 #include "simulation/cluster/simulated_server.h"
 
 #include "base/log.h"
+#include "server/host_record.h"
 
 namespace fedpool::simulation {
 
@@ -13,6 +14,10 @@ SimulatedServer::SimulatedServer(Simulation& simulation, server::ServerOptions o
       exit_timer_(simulation, [this] { crash(); }) {
   options_.profile = hardware.profile;
   options_.handle_fatal_error = [this](const Status& status) { exit_with_error(status); };
+  options_.open_host_record = [this](ServerId server_id) {
+    host_record_device_ = open_host_record(server_id).get();
+    return open_host_record(server_id);
+  };
   if (hardware.emulates_device) emulated_device_.emplace(process_, device_, hardware.profile);
 }
 
@@ -29,6 +34,28 @@ void SimulatedServer::crash(CrashKind kind) {
   exit_timer_.cancel();
   tasks_.cancel_all();
   instance_.reset();
+}
+
+HostImage SimulatedServer::copy_host() const {
+  HostImage image{.disk = device_.get_image(), .host_record_device = host_record_device_};
+  for (const auto& [server_id, device] : host_records_) image.host_records[server_id] = device->get_image();
+  if (host_record_device_ != nullptr) image.host_record_write_count = host_record_device_->get_counters().write_count;
+  return image;
+}
+
+void SimulatedServer::restore_host(const HostImage& image) {
+  device_.restore_image(image.disk);
+  for (const auto& [server_id, device] : host_records_) device->restore_image({});
+  for (const auto& [server_id, record] : image.host_records) open_host_record(server_id)->restore_image(record);
+}
+
+const std::shared_ptr<SimulatedDevice>& SimulatedServer::open_host_record(ServerId server_id) {
+  std::shared_ptr<SimulatedDevice>& device = host_records_[server_id];
+  if (!device) {
+    device = std::make_shared<SimulatedDevice>(
+        process_, DeviceOptions{.size_bytes = server::kHostRecordBytes, .min_latency = 100us, .max_latency = 5ms});
+  }
+  return device;
 }
 
 bool SimulatedServer::has_rebooted_in_downtime(TimePoint time) const {

@@ -15,6 +15,15 @@ struct ServerHardware {
   bool emulates_device = false;
 };
 
+// The durable contents of a host at one time.
+struct HostImage {
+  DiskImage disk;
+  std::map<ServerId, DiskImage> host_records;  // Of each disk that has run on the host.
+  // The device with the host record of `disk`, and its DeviceCounters::write_count at that time.
+  SimulatedDevice* host_record_device = nullptr;
+  uint64_t host_record_write_count = 0;
+};
+
 // One host with one disk, running the production server. A fatal error stops the process like a kill.
 class SimulatedServer {
  public:
@@ -49,6 +58,11 @@ class SimulatedServer {
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
   server::ServerOptions& get_options() { return options_; }
   SimulatedDevice& get_device() { return device_; }
+  // The device with the host record of the disk that has started last. Null before the first start.
+  [[nodiscard]] SimulatedDevice* get_host_record_device() const { return host_record_device_; }
+  [[nodiscard]] HostImage copy_host() const;
+  // Replaces the disk and all host records. The server must be stopped.
+  void restore_host(const HostImage& image);
   // Requires ServerHardware::emulates_device.
   EmulatedDevice& get_emulated_device() { return emulated_device_.value(); }
   // For test code that uses get_instance(). A crash cancels them.
@@ -56,6 +70,7 @@ class SimulatedServer {
 
  private:
   [[nodiscard]] bool has_lost_power_since_start() const;
+  const std::shared_ptr<SimulatedDevice>& open_host_record(ServerId server_id);
   Task<> run_startup();
   void exit_with_error(const Status& status);
 
@@ -63,6 +78,8 @@ class SimulatedServer {
   SimulatedProcess& process_;
   SimulatedDevice device_;
   std::optional<EmulatedDevice> emulated_device_;
+  std::map<ServerId, std::shared_ptr<SimulatedDevice>> host_records_;
+  SimulatedDevice* host_record_device_ = nullptr;
   consensus::CommitObserver commit_observer_;
   Status exit_status_;
   TimePoint last_power_loss_time_ = TimePoint::min();

@@ -57,7 +57,7 @@ class ReachableFleet {
     if (std::ranges::count(damaged_servers_, server) > 0) return Presence::kAbsent;
     if (has_caught_up) return Presence::kPresent;
     // The disk is older than its grant, and so has no copy.
-    if (member.disk_state() == proto::ShardMember::OLD && was_rolled_back(*server, TimePoint::min()))
+    if (member.disk_state() == proto::ShardMember::OLD && was_rolled_back(*server))
       return Presence::kAbsent;
     return get_presence_before_catch_up(*server);
   }
@@ -157,16 +157,18 @@ class ReachableFleet {
     return context_.is_reachable(client_, server);
   }
 
-  // Whether `server` has an old disk that was installed after `time`.
-  [[nodiscard]] bool was_rolled_back(const SimulatedServer& server, TimePoint time) const {
+  // Whether `server` has an old disk. With `is_detectable`, one that its host can tell from an intact one.
+  [[nodiscard]] bool was_rolled_back(const SimulatedServer& server, bool is_detectable = false) const {
     return &server == context_.damaged_server && std::ranges::any_of(context_.rollbacks, [&](const Rollback& rollback) {
-      return rollback.server == &server && rollback.time >= context_.convergence_time && rollback.time > time;
+      return rollback.server == &server && rollback.time >= context_.convergence_time &&
+             !(is_detectable && rollback.is_host_restore);
     });
   }
 
   [[nodiscard]] Presence get_presence_before_catch_up(const SimulatedServer& server) const {
-    // After a reboot, an old disk looks like any other.
-    if (was_rolled_back(server, server.get_last_power_loss_time())) return Presence::kAbsent;
+    // A host that is restored with its record looks like any other after a reboot.
+    if (was_rolled_back(server, /*is_detectable=*/true)) return Presence::kAbsent;
+    if (context_.scenario.trusts_host_records) return Presence::kPresent;
     return context_.has_rebooted(server) ? Presence::kRebooted : Presence::kPresent;
   }
 

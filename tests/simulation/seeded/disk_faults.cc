@@ -109,6 +109,24 @@ Task<> slow_down_disk(Fault fault) {
   max_latency = fault.server.get_options().profile.latency;
 }
 
+// The writes of the host record fail and tear, or outlast their timeout. A server without its record is not trusted.
+Task<> disturb_host_record(Fault fault) {
+  constexpr Duration kMaxLatency = 3s;
+  SimulatedDevice* device = fault.server.get_host_record_device();
+  TimePoint& recovery_time = fault.context.host_record_recovery_times[fault.server.get_name()];
+  if (device == nullptr || fault.context.scenario.trusts_host_records || recovery_time == TimePoint::max()) co_return;
+  const DeviceOptions options = device->get_options();
+  recovery_time = TimePoint::max();
+  if (fault.context.random.draw_bool(0.5)) {
+    device->get_options().fails_writes = true;
+  } else {
+    device->get_options().max_latency = kMaxLatency;
+  }
+  co_await fault.wait_for_end();
+  device->get_options() = options;
+  recovery_time = fault.context.simulation.get_time() + 2 * kMaxLatency;
+}
+
 Task<> delete_filler(store::Store& store) { (co_await store.discard_blocks(kFiller, kMaxVersion)).IgnoreError(); }
 
 // Leaves `isolated_block_count` free blocks, of which no two are adjacent.
@@ -194,26 +212,49 @@ bool try_erase_disk(RunContext& context, SimulatedServer& server) {
 DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server)
     : context_(context),
       server_(server),
-      image_(server.get_device().get_image()),
+      image_(server.copy_host()),
       time_(context.simulation.get_time()),
       is_corrupt_(context.has_latent_corruption && context.damaged_server == &server),
       may_be_unformatted_(server.get_instance() == nullptr) {}
 
-DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server, DiskImage image)
+DiskSnapshot::DiskSnapshot(RunContext& context, SimulatedServer& server, HostImage image)
     : context_(context),
       server_(server),
       image_(std::move(image)),
       is_corrupt_(context.corrupted_server_names.contains(server.get_name())),
       may_be_unformatted_(false) {}
 
+// A record is written only if it has changed. Of the writes since the image, the second has a later position, and is
+// complete once the third has started.
+bool DiskSnapshot::may_match_host_record() const {
+  return image_.host_record_device == nullptr ||
+         image_.host_record_device->get_counters().write_count < image_.host_record_write_count + 3;
+}
+
 bool DiskSnapshot::try_restore() {
-  if (!try_damage_disk(context_, server_)) return false;
+  const bool is_trusted = context_.scenario.trusts_host_records;
+  // Assumption A2: a trusted disk keeps what it has synced since its record.
+  if ((is_trusted && may_match_host_record()) || !try_damage_disk(context_, server_)) return false;
   FEDPOOL_COVER("disk.rolled_back");
-  context_.rollbacks.push_back({&server_, time_, context_.simulation.get_time()});
+  const bool restores_host = !is_trusted && context_.random.draw_bool(0.4);
+  const auto recovery_time = context_.host_record_recovery_times.find(server_.get_name());
+  const bool has_record_failed =
+      recovery_time != context_.host_record_recovery_times.end() && recovery_time->second >= time_;
+  context_.rollbacks.push_back({.server = &server_,
+                                .image_time = time_,
+                                .time = context_.simulation.get_time(),
+                                .is_host_restore = restores_host,
+.has_record_failed = has_record_failed});
   context_.has_latent_corruption = is_corrupt_;
   if (may_be_unformatted_) context_.erased_server_names.insert(server_.get_name());
-  server_.crash(context_.random.draw_bool(0.3) ? CrashKind::kKill : CrashKind::kPowerLoss);
-  server_.get_device().restore_image(std::move(image_));
+  server_.crash(!restores_host && context_.random.draw_bool(0.3) ? CrashKind::kKill : CrashKind::kPowerLoss);
+  if (restores_host) {
+    FEDPOOL_COVER("disk.host_restored");
+    log_info("restoring the host of {}", server_.get_name());
+    server_.restore_host(image_);
+  } else {
+    server_.get_device().restore_image(std::move(image_.disk));
+  }
   context_.durability.record_replacement(server_.get_name(),
                                          context_.corrupted_server_names.contains(server_.get_name()));
   return true;
@@ -252,6 +293,7 @@ std::vector<FaultKind> list_disk_faults() {
       {"failed_syncs", kOneServer, fail_syncs},
       {"stalled_disk", kOneServer, stall_disk},
       {"slow_disk", kOneServer, slow_down_disk},
+      {"bad_system_disk", kOneServer, disturb_host_record},
       {"full_disk", kOneServer, fill_disk},
       {"fragmented_disk", kOneServer, cut_power_of_fragmented_disk},
   };

@@ -32,20 +32,22 @@ struct FaultKind {
   size_t weight = 1;
 };
 
-// The durable contents of a disk at the time of construction.
+// The durable contents of a disk and its host at the time of construction.
 class DiskSnapshot {
  public:
   DiskSnapshot(RunContext& context, SimulatedServer& server);
   // `image` is from a time when `server` was serving.
-  DiskSnapshot(RunContext& context, SimulatedServer& server, DiskImage image);
+  DiskSnapshot(RunContext& context, SimulatedServer& server, HostImage image);
 
-  // Stops the server and rolls its disk back, unless the fault model forbids it. Call it once.
+  // Stops the server and rolls its disk or its whole host back, unless the fault model forbids it. Call it once.
   bool try_restore();
 
  private:
+  [[nodiscard]] bool may_match_host_record() const;
+
   RunContext& context_;
   SimulatedServer& server_;
-  DiskImage image_;
+  HostImage image_;
   TimePoint time_;
   bool is_corrupt_;
   bool may_be_unformatted_;  // The server then returns with a new identity.

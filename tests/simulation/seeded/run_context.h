@@ -15,6 +15,8 @@ struct Rollback {
   TimePoint image_time;
   TimePoint time;
   bool is_destruction = false;
+  bool is_host_restore = false;    // The host record was restored too.
+  bool has_record_failed = false;  // At some time since image_time.
 };
 
 // The monitored cluster of one seed, and what its workloads, faults and checks need to know of each other.
@@ -48,6 +50,8 @@ struct RunContext {
   bool has_latent_corruption = false;
   std::set<std::string> corrupted_server_names;
   std::vector<Rollback> rollbacks;
+  // By server name: when its host record follows the disk again after the latest fault.
+  std::map<std::string, TimePoint> host_record_recovery_times;
   // The servers that have had an empty disk installed, and so have former identities.
   std::set<std::string> erased_server_names;
   // An empty disk replaces a server only under the same name, so no server is both renamed and damaged.

@@ -308,10 +308,12 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   }
   scenario.cluster.concurrent_init_count = draw_value(random, {1, 1, 1, 3});
   scenario.is_large_fleet = random.draw_bool(0.15);
+  scenario.trusts_host_records = random.draw_bool(0.3);
   apply_focus(scenario, focus, random);
   scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
-                                       bytes_per_second = scenario.device_bytes_per_second](
-                                          size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
+                                       bytes_per_second = scenario.device_bytes_per_second, trusts_host_record = scenario.trusts_host_records](
+                                          size_t, server::ServerOptions& options, ServerHardware& hardware) mutable {
+    options.trusts_host_record = trusts_host_record;
     hardware = draw_hardware(random);
     hardware.device_bytes = std::max(hardware.device_bytes, min_device_bytes);
     if (bytes_per_second == 0) return;
@@ -327,6 +329,7 @@ std::string describe_scenario(const Scenario& scenario) {
                                  scenario.cluster.rack_count, scenario.cluster.servers_per_rack,
                                  scenario.cluster.gateway_count, kOverlapNames.at(to_number(scenario.overlap)));
   for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
+  if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;
 }
 

@@ -90,6 +90,8 @@ struct Scenario {
   double former_voter_probability = 0.02;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
   bool is_large_fleet = false;
+  // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.
+  bool trusts_host_records = false;
   uint64_t min_device_bytes = 0;
   // If nonzero, every device is limited to it, so that a repair takes seconds.
   uint64_t device_bytes_per_second = 0;

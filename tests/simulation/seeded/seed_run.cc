@@ -159,7 +159,7 @@ class SeedRun {
       log_info("recreate the directory: {}", status.ToString());
     }
     const OperatorStep step = find_permitted_operator_step(context_);
-    if (step >= OperatorStep::kConfirmation) confirm_intact_disks();
+    if (step >= OperatorStep::kConfirmation && !context_.scenario.trusts_host_records) confirm_intact_disks();
     if (step >= OperatorStep::kRemoval) remove_lost_disks();
     if (step >= OperatorStep::kLossAcceptance) accept_losses(list_shards_with_lost_quorum(context_));
   }

@@ -89,19 +89,21 @@ class DiskCopyTest : public testing::Test {
     return *clone_;
   }
 
-  // Alternates between two hosts with the same address and identifier. The second starts with a copy of the disk.
-  void switch_host(SimulatedServer& server) {
-    const std::optional<DiskImage> image = std::exchange(other_host_image_, stop_and_copy_disk(server));
-    if (image) server.get_device().restore_image(*image);
+  // Alternates between two hosts with the same address and identifier. The second starts with a copy of the disk, and
+  // with a copy of the host record if `copies_host_record` is set.
+  void switch_host(SimulatedServer& server, bool copies_host_record = true) {
+    server.crash();
+    const HostImage previous = server.copy_host();
+    server.restore_host(other_host_image_.value_or(copies_host_record ? previous : HostImage{previous.disk}));
+    other_host_image_ = previous;
     server.get_process().swap_host_memory(other_host_memory_);
     start_server(server);
   }
 
-  // Restarts the process on the same host, and waits until the shard's config names it.
-  void restart_on_storage(SimulatedServer& server, uint32_t storage_checksum) {
-    server.get_options().storage_checksum = storage_checksum;
-    restart_at_path(server, "");
-    ASSERT_TRUE(wait_for_convergence());
+  void reboot_without_host_record(SimulatedServer& server) {
+    server.crash(CrashKind::kPowerLoss);
+    server.restore_host({server.get_device().get_image()});
+    server.start();
   }
 
   // Starts a new server with the name and rack of `absent`.
@@ -145,7 +147,7 @@ class DiskCopyTest : public testing::Test {
   SimulatedServer* standby_ = nullptr;
   std::optional<SimulatedServer> clone_;
   std::list<SimulatedServer> namesakes_;
-  std::optional<DiskImage> other_host_image_;
+  std::optional<HostImage> other_host_image_;
   std::map<uint64_t, HostMemoryPtr> other_host_memory_;
 };
 
@@ -241,11 +243,9 @@ TEST_F(TwoCopies, CopyThatTakesTheAddressOnAnotherHostDoesNotResume) {
   EXPECT_FALSE(write_value(2).ok());
 }
 
-TEST_F(TwoCopies, CopyOnOtherStorageOfAnIdenticalHostDoesNotResume) {
-  restart_on_storage(*replicas_[0], 1);
+TEST_F(TwoCopies, CopyWithoutTheHostRecordOnAnIdenticalHostDoesNotResume) {
   stop_voters_outside_the_shard(3);
-  replicas_[0]->get_options().storage_checksum = 2;
-  switch_host(*replicas_[0]);
+  switch_host(*replicas_[0], /*copies_host_record=*/false);
   cluster_.advance_time(20s);
   standby_->crash();
   EXPECT_FALSE(write_value(2).ok());
@@ -351,11 +351,16 @@ class ThreeCopies : public DiskCopyTest {
  protected:
   ThreeCopies() : DiskCopyTest(9, 3) {}
 
-  // Two replicas and gateway 1 are cut off, and a clone of the first replica starts on the other side.
-  void start_clone_behind_partition() {
-    ASSERT_EQ(read_value(1), 1);
+  // Gateway 1 stays with them.
+  void isolate_two_replicas() {
     cluster_.get_network().isolate(
         {&replicas_[0]->get_process(), &replicas_[1]->get_process(), &cluster_.get_gateways()[1].get_process()});
+  }
+
+  // A clone of the first replica starts on the side of the third.
+  void start_clone_behind_partition() {
+    ASSERT_EQ(read_value(1), 1);
+    isolate_two_replicas();
     start_clone(*replicas_[0]);
     cluster_.advance_time(10s);
   }
@@ -372,9 +377,15 @@ TEST_F(ThreeCopies, CloneWaitsWhileItsOriginalMayBeInAMajority) {
   EXPECT_OK(write_value(3));
 }
 
-TEST_F(ThreeCopies, CloneWithTheStorageIdentityOfItsOriginalWaitsAtANewAddress) {
-  restart_on_storage(*replicas_[0], 1);
-  start_clone_behind_partition();
+TEST_F(ThreeCopies, CloneWithTheHostRecordWaitsOnAHostWithAnotherName) {
+  ASSERT_EQ(read_value(1), 1);
+  isolate_two_replicas();
+  SimulatedServer& clone = start_clone(*replicas_[0]);
+  clone.crash(CrashKind::kPowerLoss);
+  clone.restore_host(replicas_[0]->copy_host());
+  ++clone.get_options().host_id;
+  start_server(clone);
+  cluster_.advance_time(10s);
   EXPECT_FALSE(write_value(2).ok());
   EXPECT_EQ(read_value(1), 1);
 }
@@ -406,45 +417,56 @@ TEST_F(ThreeCopies, NamesakesOfAllReplicasPermitNoUnforcedPoolDeletion) {
               has_error(absl::StatusCode::kFailedPrecondition, replicas_[0]->get_name()));
 }
 
-TEST_F(ThreeCopies, CopyOnOtherStorageOfAnIdenticalHostWaitsForTheOtherReplicas) {
-  restart_on_storage(*replicas_[0], 1);
+TEST_F(ThreeCopies, CopyWithoutTheHostRecordOnAnIdenticalHostWaitsForTheOtherReplicas) {
   replicas_[1]->crash();
-  replicas_[0]->get_options().storage_checksum = 2;
-  switch_host(*replicas_[0]);
+  switch_host(*replicas_[0], /*copies_host_record=*/false);
   cluster_.advance_time(10s);
   restart_at_path(*replicas_[0], "");
   EXPECT_FALSE(write_value(2).ok());
-  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("on other storage")));
+  reboot_server(*replicas_[0]);
+  EXPECT_FALSE(write_value(2).ok());
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("without its host record")));
   start_server(*replicas_[1]);
   ASSERT_TRUE(wait_for_convergence());
   EXPECT_OK(write_value(3));
 }
 
-TEST_F(ThreeCopies, ConfirmationEndsTheWaitOfStorageWithANewIdentity) {
-  restart_on_storage(*replicas_[0], 1);
+TEST_F(ThreeCopies, DetectsACopyThatPassesWithoutTheHostRecord) {
+  const auto planted_bug = enable_planted_bug("server.ignore_missing_host_record");
   replicas_[1]->crash();
-  replicas_[0]->get_options().storage_checksum = 2;
-  reboot_server(*replicas_[0]);
-  cluster_.advance_time(10s);
-  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  switch_host(*replicas_[0], /*copies_host_record=*/false);
   EXPECT_OK(write_value(2));
 }
 
-TEST_F(ThreeCopies, RebootAfterAMoveWithinTheHostIsNoCopy) {
-  restart_on_storage(*replicas_[0], 1);
-  restart_on_storage(*replicas_[0], 2);
+TEST_F(ThreeCopies, OriginalWaitsAfterItsCopyWasAdmittedOnAnIdenticalHost) {
+  switch_host(*replicas_[0], /*copies_host_record=*/false);
+  ASSERT_TRUE(wait_for_convergence());
+  replicas_[1]->crash();
+  switch_host(*replicas_[0]);
+  EXPECT_FALSE(write_value(2).ok());
+}
+
+TEST_F(ThreeCopies, RebootAfterMovesAndCopiesWithinTheHostIsNoClone) {
+  const DiskImage image = stop_and_copy_disk(*replicas_[0]);
+  restart_at_path(*replicas_[0], "copy");
+  ASSERT_TRUE(wait_for_convergence());
+  restart_at_path(*replicas_[0], "moved", image);
+  ASSERT_TRUE(wait_for_convergence());
   replicas_[1]->crash();
   reboot_server(*replicas_[0]);
   EXPECT_OK(write_value(2));
 }
 
-TEST_F(ThreeCopies, AllServersMoveToOtherStorageInOneReboot) {
-  for (SimulatedServer& server : cluster_.get_servers()) restart_on_storage(server, 1);
-  for (SimulatedServer& server : cluster_.get_servers()) {
-    server.crash(CrashKind::kPowerLoss);
-    server.get_options().storage_checksum = 2;
-  }
-  for (SimulatedServer& server : cluster_.get_servers()) server.start();
+TEST_F(ThreeCopies, RestartWithoutTheHostRecordIsNoClone) {
+  replicas_[1]->crash();
+  replicas_[0]->restore_host({stop_and_copy_disk(*replicas_[0])});
+  start_server(*replicas_[0]);
+  reboot_server(*replicas_[0]);
+  EXPECT_OK(write_value(2));
+}
+
+TEST_F(ThreeCopies, AllServersLoseTheirHostRecordsInOneReboot) {
+  for (SimulatedServer& server : cluster_.get_servers()) reboot_without_host_record(server);
   ASSERT_TRUE(wait_for_convergence());
   EXPECT_EQ(read_value(), 1);
 }
@@ -575,7 +597,7 @@ TEST_F(ThreeServers, NamesakesDoNotAnswerTheSearchOfAnOldDisk) {
   const auto first = std::ranges::find(images, group_id, &LogMonitor::SoleVoterImage::group_id);
   SimulatedServer& founder = *first->server;
   for (SimulatedServer* server : replicas_) server->crash(CrashKind::kPowerLoss);
-  founder.get_device().restore_image(first->image);
+  founder.restore_host(first->image);
   start_server(founder);
   for (SimulatedServer* server : replicas_) {
     if (server != &founder) start_namesake(*server, founder);

@@ -12,16 +12,16 @@ using consensus::GroupId;
 
 GroupId get_group_id(PoolId pool_id) { return GroupId{to_number(pool_id)}; }
 
-void restore_disk(SimulatedServer& server, const DiskImage& image) {
+void reboot_from_image(SimulatedServer& server, const HostImage& image) {
   server.crash(CrashKind::kPowerLoss);
-  server.get_device().restore_image(image);
+  server.restore_host(image);
   server.start();
 }
 
 SimulatedServer& restore_founder(LoadedCluster& cluster, GroupId group_id) {
   const auto& images = cluster.get_log_monitor().get_sole_voter_images();
   const auto first = std::ranges::find(images, group_id, &LogMonitor::SoleVoterImage::group_id);
-  restore_disk(*first->server, first->image);
+  reboot_from_image(*first->server, first->image);
   return *first->server;
 }
 
@@ -112,11 +112,11 @@ TEST(Founder, OfAClusterWithOneServerLeadsAfterARestart) {
 TEST(Founder, OfAClusterThatHasGrownDoesNotLeadWithADiskThatIsKnownToBeOld) {
   LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1});
   SimulatedServer& founder = cluster.get_servers().front();
-  const DiskImage image = founder.get_device().get_image();
+  const HostImage image = founder.copy_host();
   add_servers(cluster, 5);
   cluster.get_network().isolate({&founder.get_process()});
   founder.crash();
-  founder.get_device().restore_image(image);
+  founder.restore_host(image);
   founder.start();
   cluster.advance_time(1min);
   EXPECT_FALSE(founder.find_group(cluster.get_directory_group_id())->is_leader());
@@ -128,10 +128,10 @@ TEST(Rebuild, SucceedsOnAServerThatHasCaughtUpWithAnOldDisk) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool();
   SimulatedServer& survivor = cluster.get_servers().front();
-  const DiskImage image = survivor.get_device().get_image();
+  const HostImage image = survivor.copy_host();
   ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
   survivor.crash();
-  survivor.get_device().restore_image(image);
+  survivor.restore_host(image);
   survivor.start();
   cluster.advance_time(30s);
   for (const char* name : {"server-1", "server-2"}) cluster.get_server(name).crash();
@@ -143,7 +143,7 @@ TEST(Rebuild, SucceedsOnAServerThatHasCaughtUpWithAnOldDisk) {
 TEST(Founder, WithAKnownOldDiskDoesNotLeadBesideAnEmptyServer) {
   LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1});
   SimulatedServer& founder = cluster.get_servers().front();
-  const DiskImage image = founder.get_device().get_image();
+  const HostImage image = founder.copy_host();
   add_servers(cluster, 5);
   const GroupId group_id = cluster.get_directory_group_id();
   founder.crash();
@@ -151,7 +151,7 @@ TEST(Founder, WithAKnownOldDiskDoesNotLeadBesideAnEmptyServer) {
   empty_server.crash();
   cluster.get_network().isolate({&founder.get_process(), &empty_server.get_process()});
   empty_server.get_options().join_addresses = {founder.get_options().listen_address};
-  founder.get_device().restore_image(image);
+  founder.restore_host(image);
   founder.start();
   empty_server.start();
   cluster.advance_time(1min);
@@ -171,12 +171,12 @@ TEST(FormerVoter, DoesNotRebuildAGroupWhosePresentVotersAreUnreachable) {
   for (SimulatedServer& server : cluster.get_servers()) {
     former_voter.get_options().join_addresses.push_back(server.get_options().listen_address);
   }
-  const DiskImage image = former_voter.get_device().get_image();
+  const HostImage image = former_voter.copy_host();
   for (const GroupId group_id : group_ids) {
     for (const SimulatedServer* voter : list_voters(cluster, group_id)) {
       cluster.get_network().partition({&former_voter.get_process()}, {&voter->get_process()});
     }
-    restore_disk(former_voter, image);
+    reboot_from_image(former_voter, image);
     cluster.advance_time(1min);
     cluster.get_network().heal_all();
     expect_one_group(cluster, group_id);
@@ -187,12 +187,12 @@ TEST(FormerVoters, ThatKnowOnlyEachOtherDeleteTheirReplicas) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool();
   std::deque<SimulatedServer>& servers = cluster.get_servers();
-  const std::array images{servers[0].get_device().get_image(), servers[1].get_device().get_image()};
+  const std::array images{servers[0].copy_host(), servers[1].copy_host()};
   add_servers(cluster, 6);
   for (const size_t index : {0, 1, 2}) ASSERT_OK(set_drain(cluster, servers[index]));
   cluster.advance_time(30s);
   servers[2].crash();
-  for (const size_t index : {0, 1}) restore_disk(servers[index], images.at(index));
+  for (const size_t index : {0, 1}) reboot_from_image(servers[index], images.at(index));
   cluster.advance_time(1s);
   expect_one_group(cluster, cluster.get_directory_group_id());
   expect_one_group(cluster, get_group_id(pool_id));
@@ -201,14 +201,14 @@ TEST(FormerVoters, ThatKnowOnlyEachOtherDeleteTheirReplicas) {
 TEST(FormerVoters, ThatHaveLostTheirTombstonesDoNotElectAnOldDisk) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   std::deque<SimulatedServer>& servers = cluster.get_servers();
-  std::vector images{servers[0].get_device().get_image(), servers[1].get_device().get_image()};
+  std::vector images{servers[0].copy_host(), servers[1].copy_host()};
   const PoolId pool_id = cluster.create_pool();
-  images.push_back(servers[2].get_device().get_image());
+  images.push_back(servers[2].copy_host());
   add_servers(cluster, 6);
   for (const size_t index : {0, 1, 2}) ASSERT_OK(set_drain(cluster, servers[index]));
   for (const size_t index : {0, 1, 2}) {
     cluster.advance_time(1min);
-    restore_disk(servers[index], images[index]);
+    reboot_from_image(servers[index], images[index]);
   }
   cluster.advance_time(1s);
   expect_one_group(cluster, get_group_id(pool_id));

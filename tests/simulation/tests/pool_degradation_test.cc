@@ -354,11 +354,11 @@ TEST(LostMajority, OldDiskAndStandbyDoNotAnswerForTwoReplicas) {
   const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
   SimulatedServer& silent = cluster.get_server(config.replicas(0).server().name());
   SimulatedServer& restarted = cluster.get_server(config.replicas(1).server().name());
-  const DiskImage image = restarted.get_device().get_image();
+  const HostImage image = restarted.copy_host();
   ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
   silent.crash();
   restarted.crash();
-  restarted.get_device().restore_image(image);
+  restarted.restore_host(image);
   restarted.start();
   EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
   silent.start();

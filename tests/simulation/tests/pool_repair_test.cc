@@ -127,12 +127,12 @@ TEST(Return, MoveIsCancelledIfTheOldReplicaCatchesUpFirst) {
 TEST(Return, OldDiskCatchesUpEvenIfItsLedgerLacksTheGrants) {
   LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
   SimulatedServer& server = cluster.get_servers().back();
-  const DiskImage image_without_grants = server.get_device().get_image();
+  const HostImage image_without_grants = server.copy_host();
   const PoolId pool_id = cluster.create_loaded_pool();
-  for (const DiskImage& image : {server.get_device().get_image(), image_without_grants}) {
+  for (const HostImage& image : {server.copy_host(), image_without_grants}) {
     cluster.advance_time(3s);
     server.crash();
-    server.get_device().restore_image(image);
+    server.restore_host(image);
     server.start();
     ASSERT_OK(cluster.wait_until_settled());
     EXPECT_GT(count_copied_bytes(server), 0);
@@ -144,13 +144,13 @@ TEST(Return, OldDiskCatchesUpEvenIfItsLedgerLacksTheGrants) {
 
 TEST(Return, OnlyReplicaIsNotRecreatedEmpty) {
   LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
-  std::map<std::string, DiskImage> images;
-  for (SimulatedServer& server : cluster.get_servers()) images[server.get_name()] = server.get_device().get_image();
+  std::map<std::string, HostImage> images;
+  for (SimulatedServer& server : cluster.get_servers()) images[server.get_name()] = server.copy_host();
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 1});
   ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
   SimulatedServer& server = cluster.get_server(cluster.get_pool_status(pool_id).members(0));
   server.crash();
-  server.get_device().restore_image(images[server.get_name()]);
+  server.restore_host(images[server.get_name()]);
   server.start();
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "without the data", 10s));
   EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());

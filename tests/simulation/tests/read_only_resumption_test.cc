@@ -47,7 +47,7 @@ class ReadOnlyResumption : public testing::Test {
     second_half_ = list_voters(cluster_, pool_id_);
     std::erase_if(second_half_, [&](auto* voter) { return std::ranges::count(first_half_, voter) > 0; });
     ASSERT_EQ(second_half_.size(), 3);
-    image_ = replicas_[1]->get_device().get_image();
+    image_ = replicas_[1]->copy_host();
     config_ = cluster_.get_pool_layout(pool_id_).shards(0);
   }
 
@@ -61,7 +61,7 @@ class ReadOnlyResumption : public testing::Test {
 
   void reboot_with_old_disk() {
     replicas_[1]->crash(CrashKind::kPowerLoss);
-    replicas_[1]->get_device().restore_image(image_);
+    replicas_[1]->restore_host(image_);
     replicas_[1]->start();
   }
 
@@ -163,7 +163,7 @@ class ReadOnlyResumption : public testing::Test {
   ServerList standbys_;
   ServerList first_half_;
   ServerList second_half_;
-  DiskImage image_;
+  HostImage image_;
 };
 
 TEST_F(ReadOnlyResumption, ServesAlternatingGatewaysAndWritesOnceAThirdRackReturns) {

@@ -86,12 +86,12 @@ class Resumption : public testing::Test {
 
   // The value 2 is on the standby and two replicas. One of these reboots without it, and the standby stays down.
   void roll_back_one_of_two_holders() {
-    const DiskImage image = replicas_[1]->get_device().get_image();
+    const HostImage image = replicas_[1]->copy_host();
     replicas_[2]->crash(CrashKind::kPowerLoss);
     ASSERT_OK(write_value(2));
     ASSERT_OK(cluster_.write_block(pool_id_, 1, make_block(2)));  // Stores a watermark that covers block 0.
     cut_power();
-    replicas_[1]->get_device().restore_image(image);
+    replicas_[1]->restore_host(image);
     start_servers(replicas_);
     ASSERT_OK(cluster_.read_block(pool_id_, 1).status());
     cluster_.advance_time(5s);
@@ -101,7 +101,7 @@ class Resumption : public testing::Test {
   // The shard moves off the second replica, the last one and the standby, and gateway 0 writes the value 2. Only those
   // three return: the second replica with a disk from before the move, which the others and gateway 1 have missed.
   void hide_move_by_rollback() {
-    const DiskImage image = replicas_[1]->get_device().get_image();
+    const HostImage image = replicas_[1]->copy_host();
     const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
     SimulatedServer& standby = cluster_.get_server(config.standbys(0).server().name());
     cluster_.get_network().isolate({&cluster_.get_gateways()[1].get_process()});
@@ -114,7 +114,7 @@ class Resumption : public testing::Test {
     for (SimulatedServer& server : cluster_.get_servers()) {
       if (server.is_serving()) server.crash(CrashKind::kPowerLoss);
     }
-    replicas_[1]->get_device().restore_image(image);
+    replicas_[1]->restore_host(image);
     start_servers({replicas_[1], replicas_[2], &standby});
     cluster_.get_network().heal_all();
   }
@@ -291,25 +291,28 @@ TEST_F(Resumption, KnownIssueRebootInAChangeOfTheVotersBlocksReads) {
   expect_read_after_confirmation();
 }
 
-TEST_F(Resumption, KnownIssueRebootAtANewAddressWaitsForAnAbsentReplica) {
+TEST_F(Resumption, RebootAtANewAddressServesBesideAnAbsentReplica) {
   replicas_[0]->crash();
   restart_at_new_address(*replicas_[1], CrashKind::kPowerLoss);
-  expect_known_read_failure();
-  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "may be a clone", 1s));
-  start_servers({replicas_[0]});
   EXPECT_EQ(read_value(), 1);
+  EXPECT_OK(write_value(2));
 }
 
-TEST_F(Resumption, KnownIssueRebootAtANewAddressWaitsForAManager) {
+TEST_F(Resumption, RebootAtANewAddressServesWithoutAManager) {
   cut_power();
   replicas_[1]->get_options().listen_address = replicas_[1]->get_name() + ":7001";
   start_servers(replicas_);
-  cluster_.advance_time(20s);
-  expect_known_read_failure();
-  for (SimulatedServer& server : cluster_.get_servers()) {
-    if (!server.is_serving()) server.start();
-  }
   EXPECT_EQ(read_value(), 1);
+  EXPECT_OK(write_value(2));
+  EXPECT_EQ(cluster_.find_manager(pool_id_), nullptr);
+}
+
+TEST_F(Resumption, RestartInANewRackServesWithoutALinkToAPeer) {
+  stop_three_voters();
+  cluster_.get_network().partition({&replicas_[1]->get_process()},
+                                   {&replicas_[2]->get_process(), &standby_->get_process()});
+  move_second_replica_to_rack_of_third();
+  EXPECT_EQ(read_value(1), 1);
 }
 
 // The deleted record stands for a grant of version 0.3.0 that has not served since the upgrade.
@@ -323,13 +326,13 @@ TEST_F(Resumption, KnownIssuePeerWithoutAnEpochRecordBlocksAResumption) {
 
 TEST_F(Resumption, PeerThatLostPowerBeforeItsFirstConfigBlocksNoResumption) {
   // Holds each disk as it is when its award is acknowledged.
-  std::map<std::string, DiskImage> images;
+  std::map<std::string, HostImage> images;
   for (SimulatedServer& server : cluster_.get_servers()) {
     server.get_tasks().spawn([&images, &server]() -> Task<> {
       const auto& grants = server.get_instance()->get_ledger().get_grants();
       for (const size_t initial_count = grants.size(); grants.size() == initial_count;)
         co_await sleep_for(server.get_process(), 10us);
-      images.emplace(server.get_name(), server.get_device().get_image());
+      images.emplace(server.get_name(), server.copy_host());
     });
   }
   pool_id_ = cluster_.create_pool({.name = "new", .capacity_bytes = kMiB, .iops = 100});
@@ -341,7 +344,7 @@ TEST_F(Resumption, PeerThatLostPowerBeforeItsFirstConfigBlocksNoResumption) {
   ASSERT_OK(write_value(1));
   cluster_.advance_time(20s);
   cut_power();
-  peer.get_device().restore_image(images.at(peer.get_name()));
+  peer.restore_host(images.at(peer.get_name()));
   start_servers(replicas_);
   cluster_.advance_time(20s);
   EXPECT_EQ(read_value(), 1);
@@ -426,16 +429,16 @@ class ResumptionOfNonVoter : public Resumption {
     ASSERT_TRUE(cluster_.is_pool_converged(pool_id_));
     ASSERT_THAT(cluster_.get_pool_status(pool_id_).members(), testing::Contains(replicas_[1]->get_name()));
     ASSERT_TRUE(is_replaced());
-    image_ = replicas_[1]->get_device().get_image();
+    image_ = replicas_[1]->copy_host();
   }
 
   void reboot_with_old_disk() {
     replicas_[1]->crash(CrashKind::kPowerLoss);
-    replicas_[1]->get_device().restore_image(image_);
+    replicas_[1]->restore_host(image_);
     start_servers({replicas_[1]});
   }
 
-  DiskImage image_;
+  HostImage image_;
 };
 
 TEST_F(ResumptionOfNonVoter, TwoOfThreeReplicasServeAfterEachRollback) {

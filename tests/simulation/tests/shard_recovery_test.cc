@@ -68,9 +68,9 @@ class ShardRecovery : public testing::Test {
     return destination;
   }
 
-  static void restart_with_disk(SimulatedServer& server, const DiskImage& image, CrashKind crash_kind) {
+  static void restart_with_disk(SimulatedServer& server, const HostImage& image, CrashKind crash_kind) {
     server.crash(crash_kind);
-    server.get_device().restore_image(image);
+    server.restore_host(image);
     server.start();
   }
 
@@ -78,7 +78,7 @@ class ShardRecovery : public testing::Test {
   // is paused.
   void roll_back_holder_of_read_value() {
     create_shard({.rack_count = 3, .servers_per_rack = 3});
-    const DiskImage image = replicas_[1]->get_device().get_image();
+    const HostImage image = replicas_[1]->copy_host();
     for (SimulatedServer& server : cluster_->get_servers()) {
       if (std::ranges::count(replicas_, &server) > 0) continue;
       cluster_->get_network().partition({&cluster_->get_gateways()[0].get_process()}, {&server.get_process()});
@@ -182,8 +182,8 @@ TEST_F(ShardRecovery, ReadsSurviveTheLossOfDestinationReplicaAndVoterQuorum) {
 
 TEST_F(ShardRecovery, MoveEndsAfterItsDestinationLosesTheGrant) {
   create_slow_shard(7, 1);
-  std::map<const SimulatedServer*, DiskImage> images;
-  for (SimulatedServer& server : cluster_->get_servers()) images[&server] = server.get_device().get_image();
+  std::map<const SimulatedServer*, HostImage> images;
+  for (SimulatedServer& server : cluster_->get_servers()) images[&server] = server.copy_host();
   ASSERT_OK(set_drain(*cluster_, *replicas_[0]));
   SimulatedServer* destination = wait_for_destination();
   replicas_[1]->crash();  // Its repair changes the move.
@@ -228,7 +228,7 @@ TEST_F(ShardRecovery, TwoOfFourReplicasAreRepairedWithTheVoteOfARebootedStandby)
 
 TEST_F(ShardRecovery, OneOfTwoReplicasIsNotRepairedWithTheVoteOfARebootedStandby) {
   create_shard({.rack_count = 7, .servers_per_rack = 1}, {.capacity_bytes = kMiB, .iops = 100, .copy_count = 2});
-  const DiskImage image = standby_->get_device().get_image();
+  const HostImage image = standby_->copy_host();
   write_without_last_replica();
   replicas_[0]->crash();
   restart_with_disk(*standby_, image, CrashKind::kPowerLoss);
@@ -266,7 +266,7 @@ TEST_F(ShardRecovery, DetectsARecoveryThatIgnoresReadValues) {
 
 TEST_F(ShardRecovery, SingleCopyThatIsKnownToBeOldFailsReadsUntilTheLossIsAccepted) {
   create_shard({}, {.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
-  const DiskImage image = replicas_[0]->get_device().get_image();
+  const HostImage image = replicas_[0]->copy_host();
   ASSERT_OK(cluster_->write_block(pool_id_, 0, make_block(2)));
   restart_with_disk(*replicas_[0], image, CrashKind::kKill);
   EXPECT_TRUE(wait_until_unavailable("fedpool pool accept-loss"));

@@ -1,0 +1,135 @@
+#include "server/host_record.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "base/quantity.h"
+#include "base/test_hooks.h"
+#include "runtime/timeout.h"
+
+namespace fedpool::server {
+namespace {
+
+constexpr Duration kWriteInterval = 1s;
+constexpr Duration kWriteTimeout = 1s;
+// Longer than kWriteTimeout, because a server without its record may be a clone, and a boot keeps the device busy.
+constexpr Duration kLoadTimeout = 10s;
+
+// A slot has this header, the serialized proto::HostRecord, zeros, and the CRC-32C of those in its last bytes.
+struct SlotHeader {
+  uint64_t sequence = 0;  // Its parity is the index of the slot.
+  uint64_t record_bytes = 0;
+};
+
+constexpr size_t kChecksumOffset = kBlockBytes - sizeof(uint32_t);
+
+Buffer encode_slot(const std::string& record, uint64_t sequence) {
+  Buffer slot = Buffer::allocate_zeroed(kBlockBytes);
+  const SlotHeader header{sequence, record.size()};
+  std::memcpy(slot.data(), &header, sizeof(header));
+  std::ranges::copy(record, slot.data() + sizeof(header));
+  const uint32_t checksum = compute_crc32c(slot.get_slice(0, kChecksumOffset));
+  std::memcpy(slot.data() + kChecksumOffset, &checksum, sizeof(checksum));
+  return slot;
+}
+
+// Returns the sequence and the record. The sequence is 0 if the slot is empty or damaged.
+std::pair<uint64_t, std::string> decode_slot(const Buffer& slot) {
+  SlotHeader header;
+  std::memcpy(&header, slot.data(), sizeof(header));
+  if (header.record_bytes > kChecksumOffset - sizeof(header)) return {};
+  std::string record(slot.data() + sizeof(header), slot.data() + sizeof(header) + header.record_bytes);
+  if (!std::ranges::equal(slot, encode_slot(record, header.sequence))) return {};
+  return {header.sequence, std::move(record)};
+}
+
+// A killed process may have left a write in the cache. It must be durable before the other slot is overwritten.
+Task<Result<Buffer>> read_durable_slots(Device& device) {
+  Result<Buffer> slots = co_await device.read(0, kHostRecordBytes);
+  if (slots.ok()) FEDPOOL_CO_RETURN_IF_ERROR(co_await device.sync());
+  co_return slots;
+}
+
+Status make_timeout_error(std::string_view operation, Duration timeout) {
+  return absl::DeadlineExceededError(fmt::format("a {} has taken more than {}", operation, format_duration(timeout)));
+}
+
+}  // namespace
+
+HostRecordWriter::HostRecordWriter(Runtime& runtime, std::shared_ptr<Device> device)
+    : runtime_(runtime), device_(std::move(device)) {
+  if (!device_) status_ = absl::UnimplementedError("the server has no device for a host record");
+}
+
+Task<proto::HostRecord> HostRecordWriter::load_record() {
+  proto::HostRecord record;
+  if (!device_) co_return record;
+  const Result<Buffer> slots = (co_await run_with_timeout(runtime_, kLoadTimeout, read_durable_slots(*device_)))
+                                   .value_or(make_timeout_error("read", kLoadTimeout));
+  set_status(slots.status());
+  if (!slots.ok()) co_return record;
+  std::tie(stored_sequence_, stored_record_) =
+      std::max(decode_slot(slots->get_slice(0, kBlockBytes)), decode_slot(slots->get_slice(kBlockBytes, kBlockBytes)));
+  if (!record.ParseFromString(stored_record_)) record.Clear();
+  co_return record;
+}
+
+void HostRecordWriter::start_writes(std::function<proto::HostRecord()> make_record,
+                                    std::function<void()> handle_status_change) {
+  if (!status_.ok()) return;
+  make_record_ = std::move(make_record);
+  handle_status_change_ = std::move(handle_status_change);
+  tasks_.spawn(run_writes());
+}
+
+Task<> HostRecordWriter::sync_record() {
+  const uint64_t sync_count = ++requested_sync_count_;
+  if (status_.ok()) sync_requested_.notify_all();
+  while (status_.ok() && completed_sync_count_ < sync_count) co_await sync_ended_.wait();
+}
+
+Task<> HostRecordWriter::run_writes() {
+  while (true) {
+    const uint64_t sync_count = requested_sync_count_;
+    std::string record = make_record_().SerializeAsString();
+    if (record != stored_record_ || !status_.ok()) co_await write_record(std::move(record));
+    completed_sync_count_ = sync_count;
+    sync_ended_.notify_all();
+    if (requested_sync_count_ != sync_count && status_.ok()) continue;
+    co_await sync_requested_.wait_until(FEDPOOL_PLANTED_BUG("server.no_periodic_host_record")
+                                            ? TimePoint::max()
+                                            : runtime_.get_next_tick(kWriteInterval));
+  }
+}
+
+// A write that has timed out is still awaited, so that no later write overtakes it.
+Task<> HostRecordWriter::write_record(std::string record) {
+  Timer timeout(runtime_, [this] { set_status(make_timeout_error("write", kWriteTimeout)); });
+  timeout.start_after(kWriteTimeout);
+  const uint64_t sequence = stored_sequence_ + 1;
+  const uint64_t offset = FEDPOOL_PLANTED_BUG("server.host_record_in_one_slot") ? 0 : sequence % 2 * kBlockBytes;
+  const Status status =
+      co_await device_->write(offset, encode_slot(record, sequence), Device::Durability::kOnCompletion);
+  if (status.ok()) {
+    stored_sequence_ = sequence;
+    stored_record_ = std::move(record);
+  }
+  if (timeout.is_pending()) set_status(status);
+}
+
+void HostRecordWriter::set_status(Status status) {
+  if (std::exchange(status_, std::move(status)).ok() == status_.ok()) return;
+  if (status_.ok()) {
+    log_info("the host record is writable again");
+  } else {
+    FEDPOOL_COVER("server.host_record_failed");
+    log_warning("cannot keep the host record, so a reboot hides an old disk: {}", get_message(status_));
+  }
+  sync_ended_.notify_all();
+  if (handle_status_change_) handle_status_change_();
+}
+
+}  // namespace fedpool::server

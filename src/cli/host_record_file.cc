@@ -67,7 +67,9 @@ struct RecordFile {
     return is_written ? sync_file() : make_error("write");
   }
 
-  [[nodiscard]] Status sync_file() const { return fdatasync(descriptor.get()) == 0 ? absl::OkStatus() : make_error("sync"); }
+  [[nodiscard]] Status sync_file() const {
+    return fdatasync(descriptor.get()) == 0 ? absl::OkStatus() : make_error("sync");
+  }
 
   [[nodiscard]] Status make_error(std::string_view verb) const {
     const int error_number = errno;
@@ -97,7 +99,9 @@ class HostRecordFile final : public Device {
     });
   }
 
-  Task<Status> sync() override { return run_on_thread([file = file_] { return file->sync_file(); }); }
+  Task<Status> sync() override {
+    return run_on_thread([file = file_] { return file->sync_file(); });
+  }
 
  private:
   Task<Status> run_on_thread(std::function<Status()> function) {

@@ -235,8 +235,8 @@ LocalFleet::Process LocalFleet::make_server(size_t index) const {
   std::vector<std::string> words = make_common_words("server");
   words.insert(words.begin() + 2,
                {"--name", name, "--rack", fmt::format("{}-{}", settings_.get_text("--rack-prefix"), index % rack_count),
-                "--listen", get_server_address(index), "--data-dir", directory_ / "data" / name,
- "--host-record-dir", directory_ / "host"});
+                "--listen", get_server_address(index), "--data-dir", directory_ / "data" / name, "--host-record-dir",
+                directory_ / "host"});
   const bool is_uncapped = settings_.is_enabled("--uncapped");
   // Each rack cycles through the generations, from a different one.
   const DiskModel& model =

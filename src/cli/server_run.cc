@@ -143,20 +143,22 @@ Status run_server(const Arguments& given_arguments) {
   }
   std::error_code path_error;
   const std::filesystem::path device_path = std::filesystem::canonical(get_device_path(arguments), path_error);
-  const server::ServerOptions options{.name = get_server_name(arguments),
-                                      .rack = arguments.get_text("--rack"),
-                                      .listen_address = arguments.get_text("--listen"),
-                                      .advertised_address = *advertised_address,
-                                      .join_addresses = arguments.get_items("--join"),
-                                      .secret = endpoint_options->secret,
-                                      .profile = *profile,
-                                      .memory_limit_bytes = arguments.get_number("--memory-limit"),
-                                      .encrypts_local_links = endpoint_options->encrypts_local_links,
-                                      .uses_unix_links = endpoint_options->uses_unix_links,
-                                      .device_path = device_path,
-                                      .host_id = compute_host_id(),
-                                      .open_host_record = std::bind_front(make_host_record_file, std::ref(runtime), arguments.get_text("--host-record-dir"), device_path),
-                                      .trusts_host_record = arguments.is_enabled("--trust-host-record")};
+  const server::ServerOptions options{
+      .name = get_server_name(arguments),
+      .rack = arguments.get_text("--rack"),
+      .listen_address = arguments.get_text("--listen"),
+      .advertised_address = *advertised_address,
+      .join_addresses = arguments.get_items("--join"),
+      .secret = endpoint_options->secret,
+      .profile = *profile,
+      .memory_limit_bytes = arguments.get_number("--memory-limit"),
+      .encrypts_local_links = endpoint_options->encrypts_local_links,
+      .uses_unix_links = endpoint_options->uses_unix_links,
+      .device_path = device_path,
+      .host_id = compute_host_id(),
+      .open_host_record = std::bind_front(make_host_record_file, std::ref(runtime),
+                                          arguments.get_text("--host-record-dir"), device_path),
+      .trusts_host_record = arguments.is_enabled("--trust-host-record")};
   return runtime.run(
       serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, std::move(termination)));
 }

@@ -36,7 +36,9 @@ class FenceMemory {
     return member.server().rack() == server_.rack();
   }
   // Whether the operator vouches for the disk, by `server confirm` or `--trust-host-record`.
-  [[nodiscard]] bool is_disk_confirmed() const { return evidence_.is_confirmed() || evidence_.is_host_record_trusted(); }
+  [[nodiscard]] bool is_disk_confirmed() const {
+    return evidence_.is_confirmed() || evidence_.is_host_record_trusted();
+  }
   [[nodiscard]] const proto::DiskEvidence& get_evidence() const { return evidence_; }
 
  private:

@@ -28,8 +28,8 @@ inline bool may_be_clone(const proto::ServerRef& server, const proto::DiskEviden
   return !has_same_address_and_host(server, member.server()) && !matches_member(evidence, member);
 }
 
-// Whether `evidence` has become sufficient since `member` rejoined as unverified, by `server confirm` or by trust in the
-// host record. The member then has every write that it has acknowledged.
+// Whether `evidence` has become sufficient since `member` rejoined as unverified, by `server confirm` or by trust in
+// the host record. The member then has every write that it has acknowledged.
 inline bool verifies_member(const proto::DiskEvidence& evidence, const proto::ShardMember& member) {
   const uint64_t confirmation_id = get_confirmation_id(evidence);
   return continues_member(evidence, member) &&

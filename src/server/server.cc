@@ -160,8 +160,8 @@ class StorageServer final : public Server {
     endpoint_ = *std::move(endpoint);
     replica_host_ =
         options_.factories.make_replica_host(runtime_, *endpoint_, *store_, *store_, *shaper_, incarnation_);
-    // Shared memory that lacks this incarnation may still vouch for another disk. No address matches the cleared one, so
-    // the members count as possible clones, and do not resume without a manager.
+    // Shared memory that lacks this incarnation may still vouch for another disk. No address matches the cleared one,
+    // so the members count as possible clones, and do not resume without a manager.
     proto::ServerRef proven_ref = ref_;
     if (!detector_->has_host_memory()) proven_ref.clear_address();
     replica_host_->set_fence_memory(std::make_unique<replication::FenceMemory>(
@@ -225,7 +225,8 @@ class StorageServer final : public Server {
     const auto is_current = [this](const auto& grant) {
       return replica_host_->get_status(grant.first).value_or(replication::ReplicaStatus()).is_current;
     };
-    while (!std::ranges::all_of(ledger_->get_grants(), is_current) || FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
+    while (!std::ranges::all_of(ledger_->get_grants(), is_current) ||
+           FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
       co_await sleep_for(runtime_, kCatchUpPollInterval);
     }
     co_await detector_->erase_recorded_rollback();

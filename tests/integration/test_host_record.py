@@ -199,7 +199,10 @@ def test_status_warns_of_a_directory_that_cannot_be_created(loopback_fleet: Flee
     fleet.nodes["r1s0"].flags["host_record_dir"] = fleet.secret_file / "host"
     fleet.start_cluster()
     assert "cannot create --host-record-dir" in fleet.read_log("r1s0")
-    wait_until(lambda: f"{STATUS_WARNING}, so a reboot hides an old disk: r1 (1 of 1)" in fleet.cli.run("cluster", "status"), "the warning")
+    wait_until(
+        lambda: f"{STATUS_WARNING}, so a reboot hides an old disk: r1 (1 of 1)" in fleet.cli.run("cluster", "status"),
+        "the warning",
+    )
     assert fleet.cli.list_servers()["r1s0"]["has_host_record"] is False
     assert set(count_versions(create_filled_volume(fleet))) == {1}
     del fleet.nodes["r1s0"].flags["host_record_dir"]

@@ -22,7 +22,8 @@ ShardMember::DiskState observe_disk(const Observations& observations, const Shar
   if (!view.is_reachable() || view.is_busy) return recorded;
   const proto::GrantReport* report = observations.find_report(member.server(), GrantId{member.grant_id()});
   if (report == nullptr || report->is_superseded()) return ShardMember::OLD;
-  if (recorded != ShardMember::UNVERIFIED || view.peer.incarnation != Incarnation{member.incarnation()}) return recorded;
+  if (recorded != ShardMember::UNVERIFIED || view.peer.incarnation != Incarnation{member.incarnation()})
+    return recorded;
   if (replication::verifies_member(view.disk_evidence, member)) return ShardMember::INTACT;
   return view.disk_evidence.is_rolled_back() && !report->is_current() ? ShardMember::OLD : recorded;
 }

@@ -232,8 +232,7 @@ void admit_members(ShardEditor& editor) {
     }
     FEDPOOL_COVER("pool.rejoin");
     editor.set_config(replication::rejoin_server(editor.get_config(), view.peer.server, view.peer.incarnation,
-                                                 std::bind_front(has_writes_of, std::cref(view)),
-                                                 view.disk_evidence));
+                                                 std::bind_front(has_writes_of, std::cref(view)), view.disk_evidence));
   }
   if (should_compare_members(editor, committed_number)) {
     editor.set_config(replication::request_comparison(editor.get_config()));

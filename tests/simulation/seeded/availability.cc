@@ -57,8 +57,7 @@ class ReachableFleet {
     if (std::ranges::count(damaged_servers_, server) > 0) return Presence::kAbsent;
     if (has_caught_up) return Presence::kPresent;
     // The disk is older than its grant, and so has no copy.
-    if (member.disk_state() == proto::ShardMember::OLD && was_rolled_back(*server))
-      return Presence::kAbsent;
+    if (member.disk_state() == proto::ShardMember::OLD && was_rolled_back(*server)) return Presence::kAbsent;
     return get_presence_before_catch_up(*server);
   }
 

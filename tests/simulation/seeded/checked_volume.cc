@@ -248,7 +248,8 @@ void CheckedVolume::split_history_by_block() {
 // back across a reboot without a host record that stays current. These are the assumptions A3 and A1 of
 // docs/guarantees.md. Requires operations of one block each.
 void CheckedVolume::forget_rolled_back_reads(const Rollback& rollback) {
-  const bool is_undetectable = (rollback.is_host_restore || rollback.has_record_failed) && rollback.server->has_rebooted_in_downtime(rollback.time);
+  const bool is_undetectable = (rollback.is_host_restore || rollback.has_record_failed) &&
+                               rollback.server->has_rebooted_in_downtime(rollback.time);
   if (!rollback.is_destruction && !is_undetectable) return;
   const auto is_destroyed = [&](const auto& holder) {
     return context_.removed_server_names.contains(std::string(holder.first));

@@ -244,7 +244,7 @@ bool DiskSnapshot::try_restore() {
                                 .image_time = time_,
                                 .time = context_.simulation.get_time(),
                                 .is_host_restore = restores_host,
-.has_record_failed = has_record_failed});
+                                .has_record_failed = has_record_failed});
   context_.has_latent_corruption = is_corrupt_;
   if (may_be_unformatted_) context_.erased_server_names.insert(server_.get_name());
   server_.crash(!restores_host && context_.random.draw_bool(0.3) ? CrashKind::kKill : CrashKind::kPowerLoss);

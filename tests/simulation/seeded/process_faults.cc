@@ -39,7 +39,8 @@ Task<> change_address(Fault fault) {
         fmt::format("{}:{}", fault.server.get_name(), fault.context.cluster.get_network().allocate_port());
     for (SimulatedGateway& gateway : fault.context.cluster.get_gateways()) keep_two_join_addresses(fault, gateway);
   }
-  return fault.context.random.draw_bool(0.5) ? crash_server<CrashKind::kKill>(fault) : crash_server<CrashKind::kPowerLoss>(fault);
+  return fault.context.random.draw_bool(0.5) ? crash_server<CrashKind::kKill>(fault)
+                                             : crash_server<CrashKind::kPowerLoss>(fault);
 }
 
 Task<> shut_down_server(Fault fault) {

@@ -311,7 +311,8 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   scenario.trusts_host_records = random.draw_bool(0.3);
   apply_focus(scenario, focus, random);
   scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
-                                       bytes_per_second = scenario.device_bytes_per_second, trusts_host_record = scenario.trusts_host_records](
+                                       bytes_per_second = scenario.device_bytes_per_second,
+                                       trusts_host_record = scenario.trusts_host_records](
                                           size_t, server::ServerOptions& options, ServerHardware& hardware) mutable {
     options.trusts_host_record = trusts_host_record;
     hardware = draw_hardware(random);

@@ -262,8 +262,9 @@ TEST_F(HostRecord, DiskWithoutARecordIsNoCloneAtItsFirstStartWithOne) {
   EXPECT_EQ(count_servers_without_record(), 0);
 }
 
-// The replicas A, B and C are in three racks. A read has seen a value while only B and C ran. B then reboots with a disk
-// from before that read, and A replaces C. The parameter is the number of copies: with two, C is the voting standby.
+// The replicas A, B and C are in three racks. A read has seen a value while only B and C ran. B then reboots with a
+// disk from before that read, and A replaces C. The parameter is the number of copies: with two, C is the voting
+// standby.
 class BareMajority : public HostRecordTest, public testing::WithParamInterface<uint32_t> {
  protected:
   BareMajority() : HostRecordTest(GetParam(), 3, GetParam(), /*trusts_host_record=*/false) {}
@@ -518,7 +519,9 @@ TEST_F(TrustedHostRecord, RestoredHostCatchesUpFromAPeerThatReturnsWithinTheDela
   EXPECT_EQ(read_value(1), 2);
 }
 
-TEST_F(TrustedHostRecord, MatchDoesNotRepairAnUnverifiedDisk) { EXPECT_EQ(read_after_unverified_start(), std::nullopt); }
+TEST_F(TrustedHostRecord, MatchDoesNotRepairAnUnverifiedDisk) {
+  EXPECT_EQ(read_after_unverified_start(), std::nullopt);
+}
 
 TEST_F(TrustedHostRecord, DetectsAMatchThatRepairsAnUnverifiedDisk) {
   const auto planted_bug = enable_planted_bug("host_record_repairs_unverified_disk");

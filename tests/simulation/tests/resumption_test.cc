@@ -55,6 +55,11 @@ class Resumption : public testing::Test {
     for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
   }
 
+  // Applies from the next start of each server.
+  void trust_host_records() {
+    for (SimulatedServer& server : cluster_.get_servers()) server.get_options().trusts_host_record = true;
+  }
+
   void start_servers(const ServerList& servers) {
     for (SimulatedServer* server : servers) server->start();
     ASSERT_TRUE(cluster_.wait_until([&] { return std::ranges::all_of(servers, &SimulatedServer::is_serving); }, 5s));
@@ -129,6 +134,24 @@ class Resumption : public testing::Test {
     };
     ASSERT_TRUE(cluster_.wait_until(is_promoted, 10s, 20us));
     reboot_only(replicas_);
+  }
+
+  // The rebooted replica and two absent voters are a majority of the five next voters, but not of the six present ones.
+  void reboot_replica_in_change_of_voters() {
+  SimulatedServer* manager = cluster_.find_manager(pool_id_);
+  ServerList others = list_voters(cluster_, pool_id_);
+  std::erase_if(others, [&](auto* voter) { return voter == standby_ || std::ranges::count(replicas_, voter) > 0; });
+  ASSERT_NE(manager, standby_);
+  for (ServerList* servers : {&replicas_, &others})
+    std::ranges::partition(*servers, [&](auto* server) { return server == manager; });
+  const consensus::Group& group = *replicas_[2]->find_group(consensus::GroupId{to_number(pool_id_)});
+  const auto get_raft_config = [&] { return group.summarize_log()->config.SerializeAsString(); };
+  const std::string initial_config = get_raft_config();
+  ASSERT_OK(set_drain(cluster_, *others.at(1)));
+  ASSERT_EQ(get_raft_config(), initial_config);
+  ASSERT_TRUE(cluster_.wait_until([&] { return get_raft_config() != initial_config; }, 20s, 20us));
+  for (SimulatedServer* server : {replicas_[0], others[0]}) server->crash();
+  reboot_server(*replicas_[1]);
   }
 
   // Guarantee 4 promises this read, because a majority of the replicas runs.
@@ -271,24 +294,22 @@ TEST_F(Resumption, KnownIssueRebootedReplicasOfAPromotedMoveServeNoRead) {
   expect_known_read_failure();
 }
 
-// The rebooted replica and two absent voters are a majority of the five next voters, but not of the six present ones.
+TEST_F(Resumption, TrustedReplicasOfAPromotedMoveServe) {
+  trust_host_records();
+  ASSERT_NO_FATAL_FAILURE(reboot_replicas_in_promoted_move());
+  EXPECT_EQ(read_value(), 1);
+}
+
 TEST_F(Resumption, KnownIssueRebootInAChangeOfTheVotersBlocksReads) {
-  SimulatedServer* manager = cluster_.find_manager(pool_id_);
-  ServerList others = list_voters(cluster_, pool_id_);
-  std::erase_if(others, [&](auto* voter) { return voter == standby_ || std::ranges::count(replicas_, voter) > 0; });
-  ASSERT_NE(manager, standby_);
-  for (ServerList* servers : {&replicas_, &others})
-    std::ranges::partition(*servers, [&](auto* server) { return server == manager; });
-  const consensus::Group& group = *replicas_[2]->find_group(consensus::GroupId{to_number(pool_id_)});
-  const auto get_raft_config = [&] { return group.summarize_log()->config.SerializeAsString(); };
-  const std::string initial_config = get_raft_config();
-  ASSERT_OK(set_drain(cluster_, *others.at(1)));
-  ASSERT_EQ(get_raft_config(), initial_config);
-  ASSERT_TRUE(cluster_.wait_until([&] { return get_raft_config() != initial_config; }, 20s, 20us));
-  for (SimulatedServer* server : {replicas_[0], others[0]}) server->crash();
-  reboot_server(*replicas_[1]);
+  ASSERT_NO_FATAL_FAILURE(reboot_replica_in_change_of_voters());
   expect_known_read_failure();
   expect_read_after_confirmation();
+}
+
+TEST_F(Resumption, TrustedRebootInAChangeOfTheVotersBlocksNoRead) {
+  trust_host_records();
+  ASSERT_NO_FATAL_FAILURE(reboot_replica_in_change_of_voters());
+  EXPECT_EQ(read_value(), 1);
 }
 
 TEST_F(Resumption, RebootAtANewAddressServesBesideAnAbsentReplica) {

@@ -98,6 +98,7 @@ void CheckedVolume::check_history() {
     for (const Rollback& rollback : context_.rollbacks) {
       check_reads_until(rollback.time);
       forget_rolled_back_reads(rollback);
+      if (rollback.is_undetectable()) reopen_failed_writes(rollback);
     }
   }
   check_reads_until(TimePoint::max());
@@ -244,20 +245,18 @@ void CheckedVolume::split_history_by_block() {
   }
 }
 
-// A write that was read but never acknowledged may vanish when every disk that holds it is destroyed, or one is rolled
+// A write that was read but not yet acknowledged may vanish when every disk that holds it is destroyed, or one is rolled
 // back across a reboot without a host record that stays current. These are the assumptions A3 and A1 of
 // docs/guarantees.md. Requires operations of one block each.
 void CheckedVolume::forget_rolled_back_reads(const Rollback& rollback) {
-  const bool is_undetectable = (rollback.is_host_restore || rollback.has_record_failed) &&
-                               rollback.server->has_rebooted_in_downtime(rollback.time);
-  if (!rollback.is_destruction && !is_undetectable) return;
+  if (!rollback.is_destruction && !rollback.is_undetectable()) return;
   const auto is_destroyed = [&](const auto& holder) {
     return context_.removed_server_names.contains(std::string(holder.first));
   };
   const std::string& server_name = rollback.server->get_name();
   const int64_t time = to_history_time(rollback.time);
   for (const HistoryOperation& write : history_) {
-    if (write.kind != Kind::kIndeterminateWrite) continue;
+    if (write.kind == Kind::kRead || (write.kind == Kind::kWrite && write.end_time < time)) continue;
     const Holders holders = find_holders(write, write.first_sector, rollback.time);
     if (!holders.has_version_above_quorum(server_name)) continue;
     if (rollback.is_destruction && !std::ranges::all_of(holders.version_by_server, is_destroyed)) continue;
@@ -274,6 +273,34 @@ void CheckedVolume::forget_rolled_back_reads(const Rollback& rollback) {
         read.values.clear();
       }
     }
+  }
+}
+
+// The other effect of assumption A1: the first request after a failed write decides its outcome, and the rollback may
+// undo that decision. The write may then take effect late, but not after a later acknowledged one. Requires operations
+// of one block each.
+void CheckedVolume::reopen_failed_writes(const Rollback& rollback) {
+  const auto get_block = [](const HistoryOperation& operation) { return operation.first_sector / kSectorsPerBlock; };
+  for (HistoryOperation& write : history_) {
+    if (write.kind != Kind::kIndeterminateWrite || write.start_time > to_history_time(rollback.time)) continue;
+    const Holders holders = find_holders(write, write.first_sector, rollback.time);
+    if (holders.version_by_server.empty() || (write.values.front() != 0 && holders.quorum_version != Version())) continue;
+    int64_t decision_time = kNoEndTime;
+    int64_t overwrite_time = kNoEndTime;
+    for (const HistoryOperation& other : history_) {
+      if (other.kind == Kind::kIndeterminateWrite || other.start_time < write.end_time ||
+          map_block(get_block(other)).shard_index != map_block(get_block(write)).shard_index) {
+        continue;
+      }
+      decision_time = std::min(decision_time, other.end_time);
+      if (other.kind == Kind::kWrite && get_block(other) == get_block(write) &&
+          other.values.size() == kSectorsPerBlock) {
+        overwrite_time = std::min(overwrite_time, other.end_time);
+      }
+    }
+    if (decision_time < to_history_time(rollback.image_time)) continue;
+    FEDPOOL_COVER("workload.failed_write_reopened");
+    write.end_time = overwrite_time;
   }
 }
 

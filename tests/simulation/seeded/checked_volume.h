@@ -59,6 +59,7 @@ class CheckedVolume {
   void check_reads_until(TimePoint end_time) const;
   void split_history_by_block();
   void forget_rolled_back_reads(const Rollback& rollback);
+  void reopen_failed_writes(const Rollback& rollback);
   // Returns where the value that `write` gives `sector` was durable at `time`.
   [[nodiscard]] Holders find_holders(const HistoryOperation& write, uint64_t sector, TimePoint time) const;
 

@@ -108,6 +108,37 @@ Task<> leave_unacknowledged_writes(Fault fault) {
   co_await send_burst(fault, 0, 50ms, 2s);
 }
 
+// Reads decide the last writes of a crashed gateway while only a majority of the replicas is reachable. One of those
+// then returns with an old disk, and the other members take the place of the rest.
+Task<> roll_back_bare_majority(Fault drawn) {
+  Random& random = drawn.context.random;
+  ServerList servers = list_shard_members(drawn);
+  const size_t replica_count = drawn.get_config().get_config().replicas_size();
+  std::shuffle(servers.begin(), servers.begin() + replica_count, random);
+  const auto with_server = [&](SimulatedServer* server) {
+    return Fault{drawn.context, drawn.workload, drawn.shard_index, *server, drawn.gateway, drawn.duration};
+  };
+  const Fault fault = with_server(servers[0]);
+  const size_t majority_size = replica_count / 2 + 1;
+  if (majority_size >= servers.size()) co_return;
+  DiskSnapshot snapshot(fault.context, fault.server);
+  const bool is_write_on_majority = random.draw_bool(0.6);
+  if (!is_write_on_majority) co_await crash_gateway_while_writing(with_server(servers[majority_size]));
+  {
+    const auto isolation = isolate_some(fault, {servers.rbegin(), servers.rend()}, servers.size() - majority_size);
+    if (is_write_on_majority) {
+      fault.workload.start_burst(fault.gateway, 6, 1);
+      co_await sleep_for(fault.context.simulation, draw_log_uniform(random, 5ms, 300ms));
+      fault.gateway.crash();
+      restart_gateway(fault.gateway);
+    }
+    for (int round = 0; round < 2; ++round) co_await send_burst(fault, 0, 100ms, 1s);
+  }
+  const auto isolation = isolate_some(fault, servers, majority_size - 1);
+  if (snapshot.try_restore()) restart_server(fault.server);
+  for (int round = 0; round < 4; ++round) co_await send_burst(fault, 0, 500ms, 5s);
+}
+
 // The gateway's writes of a whole volume reach only fault.server, and so stay above the watermark.
 Task<> leave_long_tail(Fault fault) {
   if (!fault.gateway.get_process().is_running()) co_return;
@@ -163,6 +194,7 @@ std::vector<FaultKind> list_quorum_faults() {
        [](Fault fault) { return shift_quorum(fault, list_shard_members(fault), 1); }, 6},
       {"voter_quorum_shift", kManyServers,
        [](Fault fault) { return shift_quorum(fault, list_voters(fault), list_voters(fault).size() == 5 ? 2 : 1); }, 2},
+      {"bare_majority_rollback", kManyServers, roll_back_bare_majority, 2},
       {"hidden_unacknowledged_writes", kOneServer, hide_unacknowledged_writes, 5},
       {"gateway_crash_while_writing", kGateway, leave_unacknowledged_writes},
       {"long_tail", kManyServers, leave_long_tail},

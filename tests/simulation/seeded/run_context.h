@@ -17,6 +17,11 @@ struct Rollback {
   bool is_destruction = false;
   bool is_host_restore = false;    // The host record was restored too.
   bool has_record_failed = false;  // At some time since image_time.
+
+  // Whether assumption A1 of docs/guarantees.md applies.
+  [[nodiscard]] bool is_undetectable() const {
+    return (is_host_restore || has_record_failed) && server->has_rebooted_in_downtime(time);
+  }
 };
 
 // The monitored cluster of one seed, and what its workloads, faults and checks need to know of each other.

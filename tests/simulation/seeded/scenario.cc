@@ -223,6 +223,13 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.former_voter_probability = 1;
       scenario.focused_faults = {"sole_voter_disk", "old_disk", "partition", "drain", "scratch_pools"};
       break;
+    case Focus::kOldDisks:
+      limit_copy_counts(scenario, 3, 5);
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.mean_fault_interval = 8s;
+      scenario.fault_phase_duration = 30s;
+      scenario.focused_faults = {"bare_majority_rollback", "bad_system_disk", "gateway_crash", "scratch_pools"};
+      break;
     case Focus::kLargeFleet:
       scenario.is_large_fleet = true;
       break;

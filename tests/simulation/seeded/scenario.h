@@ -39,6 +39,7 @@ enum class Focus {
   kFailedWrites,    // Gateways crash with writes on servers that the next owner cannot reach.
   kLostBlocks,      // The only intact copy of a block is silent, or no copy is intact.
   kLateVolumes,     // A volume is created while voters are silent, just before most racks are destroyed.
+  kOldDisks,        // Old disks and restored hosts, just after reads from a majority without a write quorum.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
 };
 

@@ -12,7 +12,7 @@
   groups that recover from their peers anyway. The first version also let later changes finish before a waiting one.
 - **Cost:** a second, sequential device write per commit in a pool with one copy. No format change.
 - **Left:** with more copies such a disk counts as old, so `server confirm` is untrue for a disk with this damage
-  (`KnownIssue.ConfirmationAcceptsADamagedLastCommit`). The reachable servers cannot tell it from a write that the power loss tore,
+  (assumption A2, `DamagedLastCommit.PassesForATornWriteWithinTheLastSecond`). The reachable servers cannot tell it from a write that the power loss tore,
   for which the command must end the wait. Only the second device write in every pool would tell them apart.
 - **Reverted attempt** for that case (c460373c): every block write waits for its confirmation. The rollback ended, but pools missed
   admitted targets without any fault. On real processes with three copies and emulated disks of 1,000 IOPS, on a busy host:

@@ -4,7 +4,7 @@
 - **How it showed:** with C stopped, a copy of A's disk started on a host with A's address, name and machine identifier, and
   acknowledged writes. The original and C later returned the previous contents.
 - **Cause:** only the address and the host were compared, although the storage differed.
-- **Fix:** a server derives a `disk_copy_id` from its [storage identity](../../../docs/internals/recovery.md#storage-identity), and configs
+- **Fix:** a server derives a `disk_copy_id` from its storage identity (since replaced by the [host record](../../host-record.md)), and configs
   record it. Another value counts as a new address: the member does not resume, and the manager suspends it until the original can be in no
   majority. A copy on the same host inherits the value through the shared memory and stores it, so that neither that move nor the next
   reboot waits. `server confirm` asserts that the disk is no copy, and so ends the wait.

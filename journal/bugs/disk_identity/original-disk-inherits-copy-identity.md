@@ -1,4 +1,4 @@
-# A disk counts as a clone after its copy has run on its host (open)
+# A disk counts as a clone after its copy has run on its host
 
 - **Found by:** an independent tester, in the new [storage identity](disk-copy-behind-partition.md).
 - **How it showed:** the status advised to start the server from its original disk. That restored no reads.
@@ -6,3 +6,5 @@
 - **Failed attempt** (2cb294a2): only a disk on new storage took it. The script and a simulated test still failed, so there is a further
   cause, which was not found. The change is undone.
 - **Test:** `tests/reproductions/original_disk_inherits_copy_identity.py`, expected to fail.
+
+**Ended by** the [host record](../../host-record.md). The storage identity is deleted, and the copy is admitted at once.

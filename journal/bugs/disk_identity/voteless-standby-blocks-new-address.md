@@ -1,4 +1,4 @@
-# A stopped standby blocks a replica at a new address (open)
+# A stopped standby blocks a replica at a new address
 
 **Found by** an independent tester, as a cost of [bug-cloned-disk-stale-read.md](cloned-disk-stale-read.md). With two copies on two
 racks, a replica that had rebooted with a new address waited for a stopped standby, although both copies ran. The status advised
@@ -28,3 +28,5 @@ for a failed write. Without the standby's vote, the failure of either replica wo
 **Changed.** The status now advises the former address, where the server is admitted at once.
 
 **Tests.** The script, as an expected failure. `ThreeCopies.CloneWaitsWhileItsOriginalMayBeInAMajority` checks the advice.
+
+**Ended by** the [host record](../../host-record.md). A disk that matches its record is admitted at any address. That is the third attempt, with the clone of a whole host as a stated assumption. A disk that moves to another host still waits.

@@ -70,6 +70,7 @@ else()
     probe_only_read_quorum read_uncommitted_write restamp_after_fence restart_merge_from_one
     single_reply_read unconditional_renewal unowned_read pool.trust_every_restart server.witness_ignores_position
     resume_without_fence)
+  add_planted_bug_test(old_disks "not linearizable" server.ignore_host_record)
   add_planted_bug_test(slow_takeovers "" fence_ignores_running_writes)
   add_planted_bug_test(lost_racks "" pool.removal_lowers_copies pool.removal_accepts_loss pool.status_skips_inspection)
   add_planted_bug_test(declarations "" consensus.ignore_changed_rack market.keep_grants_above_limit)

@@ -231,12 +231,12 @@ bool DiskSnapshot::may_match_host_record() const {
          image_.host_record_device->get_counters().write_count < image_.host_record_write_count + 3;
 }
 
-bool DiskSnapshot::try_restore() {
+bool DiskSnapshot::try_restore(double host_probability) {
   const bool is_trusted = context_.scenario.trusts_host_records;
   // Assumption A2: a trusted disk keeps what it has synced since its record.
   if ((is_trusted && may_match_host_record()) || !try_damage_disk(context_, server_)) return false;
   FEDPOOL_COVER("disk.rolled_back");
-  const bool restores_host = !is_trusted && context_.random.draw_bool(0.4);
+  const bool restores_host = !is_trusted && context_.random.draw_bool(host_probability);
   const auto recovery_time = context_.host_record_recovery_times.find(server_.get_name());
   const bool has_record_failed =
       recovery_time != context_.host_record_recovery_times.end() && recovery_time->second >= time_;

@@ -40,7 +40,7 @@ class DiskSnapshot {
   DiskSnapshot(RunContext& context, SimulatedServer& server, HostImage image);
 
   // Stops the server and rolls its disk or its whole host back, unless the fault model forbids it. Call it once.
-  bool try_restore();
+  bool try_restore(double host_probability = 0.4);
 
  private:
   [[nodiscard]] bool may_match_host_record() const;

@@ -122,6 +122,7 @@ int main(int argument_count, char** arguments) {
                                                                {"late_volumes", kLateVolumes},
                                                                {"failed_writes", kFailedWrites},
                                                                {"old_disks", kOldDisks},
+{"restored_hosts", kRestoredHosts},
 {"large_volumes", kLargeVolumes}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));

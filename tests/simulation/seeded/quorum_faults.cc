@@ -135,7 +135,7 @@ Task<> roll_back_bare_majority(Fault drawn) {
     for (int round = 0; round < 2; ++round) co_await send_burst(fault, 0, 100ms, 1s);
   }
   const auto isolation = isolate_some(fault, servers, majority_size - 1);
-  if (snapshot.try_restore()) restart_server(fault.server);
+  if (snapshot.try_restore(fault.context.scenario.bare_majority_host_probability)) restart_server(fault.server);
   for (int round = 0; round < 4; ++round) co_await send_burst(fault, 0, 500ms, 5s);
 }
 

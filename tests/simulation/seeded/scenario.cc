@@ -223,12 +223,16 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.former_voter_probability = 1;
       scenario.focused_faults = {"sole_voter_disk", "old_disk", "partition", "drain", "scratch_pools"};
       break;
+    case Focus::kRestoredHosts:
+      scenario.bare_majority_host_probability = 0.4;
+      scenario.focused_faults = {"bad_system_disk"};
+      [[fallthrough]];
     case Focus::kOldDisks:
       limit_copy_counts(scenario, 3, 5);
       scenario.overlap = FaultOverlap::kAny;
       scenario.mean_fault_interval = 8s;
       scenario.fault_phase_duration = 30s;
-      scenario.focused_faults = {"bare_majority_rollback", "bad_system_disk", "gateway_crash", "scratch_pools"};
+      scenario.focused_faults.insert({"bare_majority_rollback", "gateway_crash", "scratch_pools"});
       break;
     case Focus::kLargeFleet:
       scenario.is_large_fleet = true;

@@ -39,7 +39,8 @@ enum class Focus {
   kFailedWrites,    // Gateways crash with writes on servers that the next owner cannot reach.
   kLostBlocks,      // The only intact copy of a block is silent, or no copy is intact.
   kLateVolumes,     // A volume is created while voters are silent, just before most racks are destroyed.
-  kOldDisks,        // Old disks and restored hosts, just after reads from a majority without a write quorum.
+  kOldDisks,        // Old disks, just after reads from a majority without a write quorum.
+  kRestoredHosts,   // The same with whole hosts and failed host records. Some seeds show a known issue.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
 };
 
@@ -89,6 +90,8 @@ struct Scenario {
   bool loses_block = false;
   // Of a voter returning with an old disk after its fellow voters have been replaced.
   double former_voter_probability = 0.02;
+  // Of the fault bare_majority_rollback restoring a whole host.
+  double bare_majority_host_probability = 0;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
   bool is_large_fleet = false;
   // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.

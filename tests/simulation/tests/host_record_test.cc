@@ -1,5 +1,7 @@
 // What the host record shows about a disk after a reboot, and what `--trust-host-record` makes of a match.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/disk_evidence.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
@@ -383,6 +385,29 @@ TEST_P(BareMajority, DetectsASealBeforeTheSyncOfTheRecords) {
 TEST_P(BareMajority, RestoredHostPassesForAReboot) {
   ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
   EXPECT_EQ(read_after_rollback(/*restores_host=*/true), 1);
+}
+
+// The gateway counts the value 2 as settled, and so does not store it again when C alone returns it.
+TEST_P(BareMajority, KnownIssueBlockAlternatesAfterARestoredHost) {
+  ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
+  SimulatedNetwork& network = cluster_.get_network();
+  ProcessList others;
+  for (const SimulatedServer* server : list_servers_except({server_c_})) others.push_back(&server->get_process());
+  network.partition({&server_c_->get_process()}, others);
+  const auto read_without = [&](const SimulatedServer* server) {
+    const PartitionId partition_id =
+        network.partition({&server->get_process()}, {&cluster_.get_gateways()[1].get_process()});
+    const std::optional<int> value = read_value(1);
+    network.heal(partition_id);
+    return value;
+  };
+  server_b_->crash(CrashKind::kPowerLoss);
+  server_b_->restore_host(image_);
+  start_servers(list_servers_except({server_c_}));
+  ASSERT_EQ(read_without(server_c_), 1);
+  const std::optional<int> value = read_without(server_a_);
+  const bool is_stable = read_without(server_c_) == value;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stable), "is_stable");
 }
 
 // Two copies on six servers in six racks, which are all voters.

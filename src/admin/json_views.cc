@@ -150,7 +150,7 @@ Json make_json(const VolumeInfo& volume) {
   return {{"name", volume.pool_name + "/" + volume.volume_name},
           {"pool", volume.pool_name},
           {"volume", volume.volume_name},
-          {"export", volume.export_name.empty() ? Json() : Json(volume.export_name)},
+          {"export", volume.export_name},
           {"size_bytes", volume.size_bytes}};
 }
 

@@ -99,8 +99,8 @@ std::string format_program_help(const std::vector<CommandGroup>& groups) {
 Try it on this machine:
   fedpool cluster up --dir /tmp/fleet && . /tmp/fleet/env
   fedpool pool create db --capacity 4GiB --iops 6000 --p99 10ms
-  fedpool volume create db/disk --size 4GiB
-  nbdinfo 'nbd+unix:///db/disk?socket=/tmp/fleet/nbd.sock'
+  disk=$(fedpool volume create db/disk --size 4GiB | sed -n 's/^Export: //p')
+  nbdinfo "nbd+unix:///$disk?socket=/tmp/fleet/nbd.sock"
 
 'fedpool GROUP COMMAND --help' describes a command, and 'fedpool --version' prints the version.
 )";

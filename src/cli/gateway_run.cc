@@ -78,7 +78,7 @@ struct PoolLimits {
 struct NbdService {
   NbdService(const Session& session, const PoolLimits& limits, nbd::RouteFunction route_export = nullptr)
       : directory(session.runtime, session.endpoint, session.arguments.get_items("--join")),
-        catalog(client::make_volume_catalog(session.runtime, session.endpoint, directory, limits.budgets)),
+        catalog(client::make_volume_catalog(session.runtime, session.endpoint, directory, {.budgets = limits.budgets, .requires_volume_id = session.arguments.is_enabled("--require-volume-id")})),
         server(nbd::create_server(session.runtime, *catalog,
                                   {.memory_limit_bytes = session.arguments.get_number("--memory-limit"),
                                    .gateway_usage = limits.gateway_usage,
@@ -186,7 +186,7 @@ Command make_gateway_run_command() {
                       .help = "Name of this gateway, unless its credential has one [default: HOSTNAME]"},
                      {.name = "--nbd-socket",
                       .type = ValueType::kPath,
-                      .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME"},
+                      .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME/ID"},
                      {.name = "--nbd-socket-group",
                       .type = ValueType::kName,
                       .help = "Let this group open the Unix socket too; the gateway's user must be a member",
@@ -194,6 +194,8 @@ Command make_gateway_run_command() {
                      {.name = "--nbd-listen",
                       .type = ValueType::kAddress,
                       .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
+                     {.name = "--require-volume-id",
+                      .help = "Refuse the short export name POOL/VOLUME, which also matches a later volume of that name"},
                      {.name = "--http-listen",
                       .type = ValueType::kAddress,
                       .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "

@@ -93,7 +93,7 @@ void print_fleet_summary(const LocalFleet& fleet, const rpc::ClusterSecret& secr
                quote_for_shell(fleet.get_directory() / "data" / name));
   }
   print_line("  Environment  . {}", quote_for_shell(fleet.get_directory() / "env"));
-  print_line("  Volumes      nbd+unix:///POOL/VOLUME?socket={}", fleet.get_socket_path().string());
+  print_line("  Volumes      nbd+unix:///POOL/VOLUME/ID?socket={}", fleet.get_socket_path().string());
   if (settings.contains("--http-listen")) {
     print_line("  Dashboard    http://{}/#token={}", settings.get_text("--http-listen"),
                admin::derive_token(secret.get_primary_key(), admin::Role::kReader));

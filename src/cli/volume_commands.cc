@@ -7,23 +7,28 @@ namespace {
 
 constexpr const char* kVolumeArgument = "POOL/VOLUME";
 
+Task<> print_export_name(const Session& session, const std::vector<std::string>& names) {
+  const Result<admin::VolumeInfo> volume = co_await session.admin.get_volume(names[0], names[1]);
+  if (volume.ok()) print_line("Export: {}", volume->export_name);
+}
+
 Task<Status> create_volume(Session session) {
   const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
   const uint64_t size_bytes = session.arguments.get_number("--size");
   const Result<admin::CreateOutcome> outcome = co_await session.admin.create_volume(names[0], names[1], size_bytes);
   FEDPOOL_CO_RETURN_IF_ERROR(outcome.status());
   print_line("Volume {}/{} {}: {}", names[0], names[1], describe_outcome(*outcome), format_size(size_bytes));
-  if (const auto volume = co_await session.admin.get_volume(names[0], names[1]); volume.ok()) {
-    print_line("Export: {}", volume->export_name);
-  }
+  co_await print_export_name(session, names);
   co_return absl::OkStatus();
 }
 
 Task<Status> resize_volume(Session session) {
   const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
   const uint64_t size_bytes = session.arguments.get_number("--size");
-  co_return print_on_success(co_await session.admin.resize_volume(names[0], names[1], size_bytes),
-                             "Volume {}/{} resized: {}", names[0], names[1], format_size(size_bytes));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.resize_volume(names[0], names[1], size_bytes));
+  print_line("Volume {}/{} resized: {}", names[0], names[1], format_size(size_bytes));
+  co_await print_export_name(session, names);
+  co_return absl::OkStatus();
 }
 
 Task<Status> list_volumes(Session session) {
@@ -84,7 +89,7 @@ CommandGroup make_volume_commands() {
             .run = run_in_session<show_volume>},
            {.name = "delete",
             .summary = "Delete a volume and its data",
-            .details = "This cannot be undone. Refused while it is attached.",
+            .details = "This cannot be undone. Refused while a gateway reports it as attached; a client that is disconnected does not count.",
             .parameters = {name, {.name = "--force", .help = "Delete even if it is attached"}},
             .run = run_in_session<delete_volume>}}};
 }

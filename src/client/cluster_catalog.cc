@@ -31,14 +31,18 @@ const proto::PoolCredential* find_credential(const proto::PoolLayout& layout, co
 class ClusterCatalog final : public VolumeCatalog {
  public:
   ClusterCatalog(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
-                 BudgetRegistry budgets, Duration request_timeout)
-      : gateway_(runtime, endpoint, std::move(budgets)), directory_(directory), request_timeout_(request_timeout) {
+CatalogOptions options)
+ : gateway_(runtime, endpoint, std::move(options.budgets)), directory_(directory), request_timeout_(options.request_timeout), requires_volume_id_(options.requires_volume_id) {
     gateway_.locate_server = std::bind_front(&ClusterCatalog::locate_server, this);
     tasks_.spawn(evict_unused_sessions());
   }
 
   Task<Result<std::shared_ptr<Volume>>> open_volume(ExportName name) override {
-    return find_volume(std::move(name), nullptr);
+    if (requires_volume_id_ && name.unique_id.empty()) {
+      co_return absl::InvalidArgumentError(fmt::format(
+          "this gateway requires the export name {}/ID, which `fedpool volume list` shows", name.to_string()));
+    }
+    co_return co_await find_volume(std::move(name), nullptr);
   }
 
   Task<Result<std::shared_ptr<Volume>>> reopen_volume(ExportName name, uint64_t size_bytes) override {
@@ -64,7 +68,10 @@ class ClusterCatalog final : public VolumeCatalog {
     if (!layout.ok()) co_return layout.status();
     if (pool_id && *pool_id != PoolId{layout->pool_id()}) co_return absl::NotFoundError("the pool is deleted");
     std::vector<std::string> names;
-    for (const proto::VolumeLayout& volume : layout->volumes()) names.push_back(volume.name());
+    for (const proto::VolumeLayout& volume : layout->volumes()) {
+      const std::string unique_id = make_unique_volume_id(PoolId{layout->pool_id()}, VolumeId{volume.volume_id()});
+      names.push_back(requires_volume_id_ ? volume.name() + "/" + unique_id : volume.name());
+    }
     co_return names;
   }
 
@@ -170,6 +177,7 @@ class ClusterCatalog final : public VolumeCatalog {
   GatewayContext gateway_;
   directory::DirectoryClient& directory_;
   Duration request_timeout_;
+  bool requires_volume_id_;
   PoolFinder pools_{gateway_, directory_, request_timeout_};
   std::map<std::pair<std::string, std::string>, std::shared_ptr<StripedVolume>> volumes_;  // By pool and volume name.
   std::map<std::pair<std::string, std::string>, CachedKey> keys_;                          // By pool name and identity.
@@ -181,9 +189,8 @@ class ClusterCatalog final : public VolumeCatalog {
 }  // namespace
 
 std::unique_ptr<VolumeCatalog> make_volume_catalog(Runtime& runtime, rpc::Endpoint& endpoint,
-                                                   directory::DirectoryClient& directory, BudgetRegistry budgets,
-                                                   Duration request_timeout) {
-  return std::make_unique<ClusterCatalog>(runtime, endpoint, directory, std::move(budgets), request_timeout);
+                                                   directory::DirectoryClient& directory, CatalogOptions options) {
+  return std::make_unique<ClusterCatalog>(runtime, endpoint, directory, std::move(options));
 }
 
 }  // namespace fedpool::client

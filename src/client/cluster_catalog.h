@@ -13,11 +13,18 @@ namespace fedpool::client {
 // Below the request timeout of the Linux NBD driver.
 inline constexpr Duration kDefaultRequestTimeout = 25s;
 
-// Returns a gateway's access to the cluster's volumes. It becomes the frame handler of `endpoint`. A request fails if
-// it has no quorum for `request_timeout`. The catalogs of one gateway get copies of the same `budgets`.
-// The referenced objects must outlive the result.
+struct CatalogOptions {
+  BudgetRegistry budgets;                             // The catalogs of one gateway get copies of the same registry.
+  Duration request_timeout = kDefaultRequestTimeout;  // A request fails if it has no quorum for this long.
+  // An ExportName without a unique_id fails with kInvalidArgument, and volumes are listed as "VOLUME/ID". Off because
+  // clients that follow the manual use POOL/VOLUME. Turn it on where volume names are reused, and clients reconnect by
+  // themselves (journal/deletion-and-names.md).
+  bool requires_volume_id = false;
+};
+
+// Returns a gateway's access to the cluster's volumes. It becomes the frame handler of `endpoint`. The referenced
+// objects must outlive the result.
 std::unique_ptr<VolumeCatalog> make_volume_catalog(Runtime& runtime, rpc::Endpoint& endpoint,
-                                                   directory::DirectoryClient& directory, BudgetRegistry budgets = {},
-                                                   Duration request_timeout = kDefaultRequestTimeout);
+                                                   directory::DirectoryClient& directory, CatalogOptions options = {});
 
 }  // namespace fedpool::client

@@ -120,7 +120,7 @@ class VolumeCatalog {
     return open_volume(std::move(name));
   }
   virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
-  // With `pool_id`, fails with kNotFound if the name belongs to another pool.
+  // Returns the export names without "POOL/". With `pool_id`, fails with kNotFound if the name belongs to another pool.
   virtual Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name, std::optional<PoolId> pool_id) = 0;
   // Returns the pre-shared key of a credential of the pool, or kNotFound if there is none or it is revoked.
   virtual Task<Result<CredentialKey>> get_credential_key(std::string pool_name, std::string identity) = 0;

@@ -54,6 +54,7 @@ Status make_missing_export_error(std::string_view export_name) {
 
 // Clients report kReplyUnknown as a missing export. kReplyShutdown is the protocol's only temporary error.
 OptionReplyType get_lookup_error(const Status& status) {
+  if (absl::IsInvalidArgument(status)) return kReplyPolicy;
   return absl::IsNotFound(status) ? kReplyUnknown : kReplyShutdown;
 }
 

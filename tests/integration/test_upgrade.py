@@ -154,6 +154,7 @@ def test_processes_that_miss_the_upgrade_are_refused_and_lose_nothing(previous_f
     assert OLD_SIDE_MESSAGE in old_cli.run_unchecked("server", "list", "--join", fleet.nodes["r1s0"].address).stderr
     # The first join address is that of the old server.
     fleet.wait_for_healthy_pool("db", "r0s0")
+    fleet.create_volume("second", "1MiB")
     handle = fleet.connect_volume(export_name, "new-gateway")
     assert set(count_versions(handle)) == {1}
     fill_range(handle, 2)

@@ -13,7 +13,7 @@ from pathlib import Path
 import nbd
 
 from harness.cli import JsonObject
-from harness.fleet import Fleet
+from harness.fleet import Flags, Fleet
 from harness.waiting import wait_until
 
 # The archives depend on these values and on make_block.
@@ -25,7 +25,7 @@ INCOMPRESSIBLE_BLOCK_COUNT = 8
 SERVER_CAPACITY = "64MiB"
 MANIFEST_NAME = "expected.json"
 # A move of the volume to such a server takes seconds.
-SLOW_SERVER_FLAGS = {"bandwidth": "1MiB/s"}
+SLOW_SERVER_FLAGS: Flags = {"bandwidth": "1MiB/s"}
 
 
 @dataclass

@@ -1,8 +1,8 @@
 # A client that reconnects with `POOL/VOLUME` overwrites a recreated volume
 
 - **Found by:** an independent tester.
-- **Outcome:** no fix is possible; a second independent review accepted the proof below. It shows in
-  `tests/reproductions/short_export_name_reused.py`. `POOL/VOLUME/ID` is safe.
+- **Outcome:** no fix is possible; a second independent review accepted the proof below. It is assumption A4 of the fault model.
+  `POOL/VOLUME/ID` is safe, and a gateway can [require it](../../deletion-and-names.md).
 
 A client is attached to `db/disk` and loses its connection. The volume is deleted and created again.
 

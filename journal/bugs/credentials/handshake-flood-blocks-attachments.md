@@ -10,8 +10,7 @@ others, looks like clients until it fails to authenticate, and still needs a fir
 
 **Cost.** A pass over 256 entries per connection beyond the limit.
 
-**Test.** `TlsTest.FloodDisplacesNoHandshakeOfAnotherHost`. `tests/reproductions/handshake_flood_from_own_address.py` shows the
-rest, and is expected to fail.
+**Test.** `TlsTest.FloodDisplacesNoHandshakeOfAnotherHost`. The rest is assumption A5 of the fault model.
 
 **Why the rest has no fix.** Until its key is verified, a client sends only bytes that anyone can send. Let more connections
 from one address wait at that point than the gateway has descriptors for. Any one of them may be the client and all others the

@@ -38,7 +38,7 @@ there is no manager, an attachment fails, where only its requests did.
 
 **Test.** `ColdStart.MinorityOfVotersRefusesCredentialThatWasRevokedJustBefore`, `ShardMajority`.
 `tests/reproductions/stale_members_serve_deleted_volume.py` required exit code 0 from the forced deletion. It now repeats an
-unconfirmed creation until it succeeds, and then checks the read. `stopped_replicas_serve_deleted_pool.py` shows what remains.
+unconfirmed creation until it succeeds, and then checks the read. Release 0.5.0 [deleted the exception](../../deletion-and-names.md) for stopped replicas.
 
 An unconfirmed `pool delete` at first [freed the name](../deletion_guard/unconfirmed-deletion-frees-pool-name.md).
 

@@ -389,7 +389,7 @@ components:
       required: [name, pool, volume, export, size_bytes]
       properties:
         name: {type: string, description: "POOL/VOLUME. As an NBD export name, it also matches a later volume of that name."}
-        export: {type: string, nullable: true, description: "POOL/VOLUME/ID, the NBD export name that is never reused."}
+        export: {type: string, description: "POOL/VOLUME/ID, the NBD export name that is never reused."}
         pool: {type: string}
         volume: {type: string}
         size_bytes: {type: integer, format: int64}

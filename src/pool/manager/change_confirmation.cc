@@ -1,6 +1,5 @@
 #include "pool/manager/change_confirmation.h"
 
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <set>
@@ -34,12 +33,6 @@ ServerNames find_missing_majorities(const ManagerContext& context, const ServerI
       return !answered_ids.contains(server_id) && !context.server.membership.is_removed(server_id);
     });
     if (!replication::WriteHistory(quorum).may_be_majority(missing)) continue;
-    // A majority of empty disks is outside the fault model, and must not keep a lost pool from being deleted.
-    const replication::MemberSet replaced = quorum.select_members([&](const proto::ShardMember& member) {
-      const auto view = context.observations.members.find(get_server_id(member.server()));
-      return view != context.observations.members.end() && view->second.peer.is_disk_lost;
-    });
-    if ((missing & ~replaced).none()) continue;
     for (const size_t index : replication::MemberIndices(missing)) {
       names.insert(quorum.get_members()[index]->server().name());
     }
@@ -130,24 +123,6 @@ Task<ServerIds> poll_members(ManagerContext& context, uint64_t awaited_revision,
   }
 }
 
-// Whether the host of each replica refuses connections. A firewall that rejects them has the same effect as a stop.
-Task<bool> are_all_replicas_stopped(const ManagerContext& context) {
-  std::vector<Address> addresses;
-  for (const auto& [server_id, member] : context.observations.members) {
-    if (member.peer.is_removed || member.peer.is_disk_lost) continue;
-    if (!context.observations.shard_index.has_replica(server_id)) continue;
-    if (!member.is_silent()) co_return false;
-    addresses.push_back(member.peer.server.address());
-  }
-  Runtime& runtime = context.server.runtime;
-  size_t refusal_count = 0;
-  co_await run_in_parallel(runtime, addresses.size(), addresses.size(), [&](size_t index) -> Task<> {
-    const auto stream = co_await runtime.get_network().connect(addresses[index], rpc::kCallTimeout);
-    if (absl::EndsWithIgnoreCase(stream.status().message(), "connection refused")) ++refusal_count;
-  });
-  co_return refusal_count == addresses.size();
-}
-
 }  // namespace
 
 Task<Confirmation> confirm_catalog(ManagerContext& context, RackRequirement requirement) {
@@ -181,11 +156,7 @@ Task<Confirmation> confirm_pool_deletion(ManagerContext& context) {
       Confirmation confirmation = check_racks(context, released_ids, pending_ids, RackRequirement::kReachableCopies);
       if (confirmation.ok() || is_final) co_return confirmation;
     } else if (is_final) {
-      if (!co_await are_all_replicas_stopped(context)) co_return status;
-      co_return fmt::format(
-          "every replica of pool {} refuses connections; those that run or return serve its data until they reach the "
-          "other servers",
-          context.state.get_header().name());
+      co_return status;
     }
   }
 }
@@ -201,13 +172,6 @@ Task<Status> check_deletion_quorum(ManagerContext& context) {
       fmt::format("a majority of a shard of pool {} does not answer, and could serve the deleted data; restart or "
                   "remove {}, or delete with --force",
                   context.state.get_header().name(), format_name_list(names, kMaxListedNameCount)));
-}
-
-Task<Status> check_pool_deletion_quorum(ManagerContext& context) {
-  const Status status = co_await check_deletion_quorum(context);
-  if (status.ok()) co_return status;
-  const bool is_stopped = co_await are_all_replicas_stopped(context);
-  co_return is_stopped ? absl::OkStatus() : status;
 }
 
 bool has_silent_majority(const ManagerContext& context) {

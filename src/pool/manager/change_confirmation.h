@@ -23,14 +23,11 @@ enum class RackRequirement : uint8_t {
 Task<Confirmation> confirm_catalog(ManagerContext& context,
                                    RackRequirement requirement = RackRequirement::kReachableCopies);
 
-// As confirm_catalog(), for the release of a deleted pool's grants. If no replica runs, it succeeds with a warning.
+// As confirm_catalog(), for the release of a deleted pool's grants.
 Task<Confirmation> confirm_pool_deletion(ManagerContext& context);
 
-// Call before the deletion of a volume. Fails with kFailedPrecondition if a majority of a shard stays silent.
+// Call before an unforced deletion. Fails with kFailedPrecondition if a majority of a shard stays silent.
 Task<Status> check_deletion_quorum(ManagerContext& context);
-
-// As check_deletion_quorum(), but succeeds if no replica runs.
-Task<Status> check_pool_deletion_quorum(ManagerContext& context);
 
 // Whether a shard may be serving gateways that cannot report to this manager.
 bool has_silent_majority(const ManagerContext& context);

@@ -186,7 +186,7 @@ ResponseTask<proto::DeleteVolumeRequest> Manager::handle_request(proto::DeleteVo
 
 ResponseTask<proto::DeletePoolRequest> Manager::handle_request(proto::DeletePoolRequest request) {
   if (!request.is_forced() && context_.state.get_phase() == proto::PoolHeader::ACTIVE) {
-    const Status quorum_status = co_await check_pool_deletion_quorum(context_);
+    const Status quorum_status = co_await check_deletion_quorum(context_);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(std::nullopt));
     FEDPOOL_CO_RETURN_IF_ERROR(quorum_status);
   }

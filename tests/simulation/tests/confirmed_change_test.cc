@@ -250,13 +250,42 @@ TEST_F(ShardMajority, DelaysADeletionUntilItsClientsCanHaveReported) {
               has_error(StatusCode::kFailedPrecondition, "is attached"));
 }
 
-TEST_F(ShardMajority, DoesNotBlockAPoolDeletionOnceEveryReplicaHasStopped) {
-  for (const int index : {0, 1}) replicas_[index]->crash();
-  cluster_.advance_time(10s);
+// The servers see the same refused connections if the replicas run behind a firewall that rejects packets.
+TEST_F(ShardMajority, BlocksAPoolDeletionAlthoughEveryReplicaRefusesConnections) {
+  for (SimulatedServer* replica : replicas_) {
+    replica->crash();
+    cluster_.advance_time(10s);  // The group replaces the voter.
+  }
   EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db")), has_error(StatusCode::kFailedPrecondition, "--force"));
-  replicas_[2]->crash();
+  EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)), is_unconfirmed());
+  const auto create_pool = [&] { return cluster_.run_task(admin_.create_pool("db", PoolOptions().to_target())); };
+  EXPECT_THAT(create_pool(), has_error(StatusCode::kFailedPrecondition, "still holds the name"));
+  for (const int index : {0, 1}) replicas_[index]->start();
   cluster_.advance_time(10s);
-  EXPECT_OK(cluster_.run_task(admin_.delete_pool("db")));
+  ASSERT_OK(create_pool());
+  ASSERT_OK(cluster_.run_task(admin_.create_volume("db", kDefaultVolumeName, kMiB)));
+
+  // Only the former replicas run, including the one that has missed the deletion.
+  for (SimulatedServer& server : cluster_.get_servers()) server.crash();
+  for (SimulatedServer* replica : replicas_) replica->start();
+  cluster_.advance_time(20s);
+  cluster_.refresh_join_addresses();
+  cluster_.add_gateway();
+  EXPECT_NE(cluster_.read_block(pool_id_, 0, 1).value_or(Block()), make_block(1));
+}
+
+TEST_F(ShardMajority, BlocksDeletionsAlthoughItsServersRunWithEmptyDisks) {
+  for (const int index : {0, 1}) {
+    replicas_[index]->crash();
+    replicas_[index]->get_device().restore_image({});
+    replicas_[index]->start();
+  }
+  cluster_.advance_time(30s);
+  EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName)),
+              has_error(StatusCode::kFailedPrecondition, "--force"));
+  EXPECT_THAT(cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName, /*is_forced=*/true)), is_unconfirmed());
+  EXPECT_THAT(cluster_.run_task(admin_.create_volume("db", kDefaultVolumeName, kBlockBytes)), is_unconfirmed());
+  EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)), is_unconfirmed());
 }
 
 TEST_F(ShardMajority, MustStoreAChangeBeforeItIsConfirmed) {

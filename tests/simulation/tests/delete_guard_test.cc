@@ -1,7 +1,6 @@
 // What a manager knows of attachments after failures, and when it deletes without force.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/tests/pool_test_support.h"
@@ -48,13 +47,19 @@ TEST_F(DeleteGuard, OutlastsAGatewayThatDiesWithTheManager) {
   EXPECT_OK(delete_volume());
 }
 
-// See journal/bugs/deletion_guard/delete-guard-expires.md.
-TEST_F(DeleteGuard, KnownIssueExpiresWhileTheGatewayIsCutOff) {
+// Assumption A4 of docs/guarantees.md.
+TEST_F(DeleteGuard, ClientThatItMissesCannotUseTheDeletedVolumeOrItsSuccessor) {
+  const TenantConnection connection;
   attach_volume();
+  ASSERT_OK(cluster_.run_task(volume_->write(0, Buffer::allocate_zeroed(kBlockBytes), connection)));
   cluster_.get_network().isolate({&gateway_.get_process()});
   cluster_.get_network().reset_connections(gateway_.get_process());
   cluster_.advance_time(40s);
-  EXPECT_NONFATAL_FAILURE(expect_refusal(), "attached on gateway-0");
+  ASSERT_OK(delete_volume());
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().create_volume("db", kDefaultVolumeName, kMiB)));
+  cluster_.get_network().heal_all();
+  EXPECT_FALSE(cluster_.run_task(volume_->write(0, Buffer::allocate_zeroed(kBlockBytes), connection)).ok());
+  EXPECT_FALSE(cluster_.run_task(volume_->read(0, kBlockBytes)).ok());
 }
 
 TEST_F(DeleteGuard, EndsWithADetachmentDuringAnElection) {

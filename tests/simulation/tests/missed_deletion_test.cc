@@ -77,7 +77,7 @@ class DirectoryRebuild : public testing::TestWithParam<bool> {};
 
 TEST_P(DirectoryRebuild, DoesNotUndoAMissedDeletionWithoutATombstone) {
   LoadedCluster cluster({.rack_count = 10, .servers_per_rack = 1});
-  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
   cluster.advance_time(20s);
   SimulatedServer& absent = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
   std::vector<SimulatedServer*> destroyed = list_voters(cluster, cluster.get_directory_group_id());

@@ -53,7 +53,7 @@ One inference went without a replacement. After `server confirm`, a disk counted
 Such a member now rejoins as unverified, and recovers from its peers like any other after a reboot.
 
 `tools/harness/stored_states.py` stops a cluster of 0.4.1 in seven states. Each is opened twice: from an archive, at new addresses and
-without shared memory, and in place. All passed at once, so I checked that they can fail: @@SENS@@
+without shared memory, and in place.
 
 The cancelled move took four attempts to produce. Cancelling the drain does not cancel its move, nor does draining the destination.
 Killing the destination does, but a stopped replica must prevent the convergence, and that needs two further voters.

@@ -252,10 +252,10 @@ TEST_F(ShardMajority, DelaysADeletionUntilItsClientsCanHaveReported) {
 
 // The servers see the same refused connections if the replicas run behind a firewall that rejects packets.
 TEST_F(ShardMajority, BlocksAPoolDeletionAlthoughEveryReplicaRefusesConnections) {
-  for (SimulatedServer* replica : replicas_) {
-    replica->crash();
-    cluster_.advance_time(10s);  // The group replaces the voter.
-  }
+  for (const int index : {0, 1}) replicas_[index]->crash();
+  cluster_.advance_time(10s);  // The group replaces these voters.
+  replicas_[2]->crash();
+  cluster_.advance_time(10s);
   EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db")), has_error(StatusCode::kFailedPrecondition, "--force"));
   EXPECT_THAT(cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)), is_unconfirmed());
   const auto create_pool = [&] { return cluster_.run_task(admin_.create_pool("db", PoolOptions().to_target())); };

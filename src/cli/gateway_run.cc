@@ -78,7 +78,9 @@ struct PoolLimits {
 struct NbdService {
   NbdService(const Session& session, const PoolLimits& limits, nbd::RouteFunction route_export = nullptr)
       : directory(session.runtime, session.endpoint, session.arguments.get_items("--join")),
-        catalog(client::make_volume_catalog(session.runtime, session.endpoint, directory, {.budgets = limits.budgets, .requires_volume_id = session.arguments.is_enabled("--require-volume-id")})),
+        catalog(client::make_volume_catalog(
+            session.runtime, session.endpoint, directory,
+            {.budgets = limits.budgets, .requires_volume_id = session.arguments.is_enabled("--require-volume-id")})),
         server(nbd::create_server(session.runtime, *catalog,
                                   {.memory_limit_bytes = session.arguments.get_number("--memory-limit"),
                                    .gateway_usage = limits.gateway_usage,
@@ -195,7 +197,8 @@ Command make_gateway_run_command() {
                       .type = ValueType::kAddress,
                       .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
                      {.name = "--require-volume-id",
-                      .help = "Refuse the short export name POOL/VOLUME, which also matches a later volume of that name"},
+                      .help =
+                          "Refuse the short export name POOL/VOLUME, which also matches a later volume of that name"},
                      {.name = "--http-listen",
                       .type = ValueType::kAddress,
                       .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "

@@ -89,7 +89,8 @@ CommandGroup make_volume_commands() {
             .run = run_in_session<show_volume>},
            {.name = "delete",
             .summary = "Delete a volume and its data",
-            .details = "This cannot be undone. Refused while a gateway reports it as attached; a client that is disconnected does not count.",
+            .details = "This cannot be undone. Refused while a gateway reports it as attached; a client that is "
+                       "disconnected does not count.",
             .parameters = {name, {.name = "--force", .help = "Delete even if it is attached"}},
             .run = run_in_session<delete_volume>}}};
 }

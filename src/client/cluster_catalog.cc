@@ -31,8 +31,11 @@ const proto::PoolCredential* find_credential(const proto::PoolLayout& layout, co
 class ClusterCatalog final : public VolumeCatalog {
  public:
   ClusterCatalog(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
-CatalogOptions options)
- : gateway_(runtime, endpoint, std::move(options.budgets)), directory_(directory), request_timeout_(options.request_timeout), requires_volume_id_(options.requires_volume_id) {
+                 CatalogOptions options)
+      : gateway_(runtime, endpoint, std::move(options.budgets)),
+        directory_(directory),
+        request_timeout_(options.request_timeout),
+        requires_volume_id_(options.requires_volume_id) {
     gateway_.locate_server = std::bind_front(&ClusterCatalog::locate_server, this);
     tasks_.spawn(evict_unused_sessions());
   }

@@ -387,8 +387,11 @@ TEST_P(BareMajority, RestoredHostPassesForAReboot) {
   EXPECT_EQ(read_after_rollback(/*restores_host=*/true), 1);
 }
 
+using BareMajorityOfThree = BareMajority;
+INSTANTIATE_TEST_SUITE_P(CopyCount, BareMajorityOfThree, testing::Values(3));
+
 // The gateway counts the value 2 as settled, and so does not store it again when C alone returns it.
-TEST_P(BareMajority, KnownIssueBlockAlternatesAfterARestoredHost) {
+TEST_P(BareMajorityOfThree, KnownIssueBlockAlternatesAfterARestoredHost) {
   ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
   SimulatedNetwork& network = cluster_.get_network();
   ProcessList others;

@@ -15,6 +15,6 @@ add_link_options(-Wl,--as-needed)
 add_library(fedpool_dependencies INTERFACE)
 target_link_libraries(
   fedpool_dependencies
-  INTERFACE absl::btree absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::inlined_vector absl::status
-            absl::statusor absl::strings absl::time Boost::headers fmt::fmt OpenSSL::SSL PkgConfig::isal
+  INTERFACE absl::btree absl::cleanup absl::cord absl::flat_hash_map absl::flat_hash_set absl::inlined_vector
+            absl::status absl::statusor absl::strings absl::time Boost::headers fmt::fmt OpenSSL::SSL PkgConfig::isal
             PkgConfig::lz4 PkgConfig::uring PkgConfig::xxhash protobuf::libprotobuf-lite spdlog::spdlog)

@@ -78,9 +78,8 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
     Result<GatewayRevocation> result = co_await broadcast_gateway_generation(gateway_name, *generation);
     if (!result.ok()) {
       // A gateway that revokes itself loses its links before the responses arrive.
-      const std::string refusal = get_message((co_await fleet_.get_cluster_record()).status());
-      co_return refusal.find(membership::describe_revocation(gateway_name)) != std::string::npos ? GatewayRevocation()
-                                                                                                 : result;
+      const Status refusal = (co_await fleet_.get_cluster_record()).status();
+      co_return membership::is_revocation_error(refusal, gateway_name) ? GatewayRevocation() : result;
     }
     closed_link_count += result->closed_link_count;
     result->closed_link_count = closed_link_count;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/status.h"
 #include "runtime/runtime.h"
 
 // Each gateway name has a generation, which starts at 0 and only grows. A revocation makes it odd, and the next
@@ -20,8 +21,16 @@ inline uint32_t get_revocation_generation(uint32_t known_generation, WallTime no
   return std::max(known_generation + 1, static_cast<uint32_t>(time_generation)) | 1;
 }
 
-inline std::string describe_revocation(const std::string& gateway_name) {
-  return "the gateway '" + gateway_name + "' is revoked";
+inline constexpr const char* kRevokedGatewayPayload = "fedpool/revoked_gateway";
+
+inline Status make_revocation_error(const std::string& gateway_name) {
+  Status error = absl::PermissionDeniedError("the gateway '" + gateway_name + "' is revoked");
+  error.SetPayload(kRevokedGatewayPayload, absl::Cord(gateway_name));
+  return error;
+}
+
+inline bool is_revocation_error(const Status& status, const std::string& gateway_name) {
+  return status.GetPayload(kRevokedGatewayPayload) == absl::Cord(gateway_name);
 }
 
 }  // namespace fedpool::membership

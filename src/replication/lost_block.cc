@@ -1,6 +1,5 @@
 #include "replication/lost_block.h"
 
-#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -10,7 +9,7 @@
 namespace fedpool::replication {
 namespace {
 
-constexpr const char* kErrorPrefix = "lost block in ";
+constexpr const char* kLostBlockPayload = "fedpool/lost_block";
 
 // Zeros follow.
 struct MarkerHeader {
@@ -36,14 +35,16 @@ Status check_for_lost_blocks(store::ObjectId object_id, BlockRange blocks, const
       const MarkerHeader header{.grant_id = object_id.grant_id, .block = block, .version = extent.version};
       const ByteSpan stored(data.data.data() + (block - blocks.begin) * kBlockBytes, sizeof(header));
       if (std::ranges::equal(stored, get_object_bytes(header))) {
-        return absl::DataLossError(fmt::format("{}grant_id={:016x} volume_id={} block_index={}", kErrorPrefix,
+        Status error = absl::DataLossError(fmt::format("lost block in grant_id={:016x} volume_id={} block_index={}",
                                                to_number(object_id.grant_id), to_number(object_id.volume_id), block));
+        error.SetPayload(kLostBlockPayload, absl::Cord());
+        return error;
       }
     }
   }
   return absl::OkStatus();
 }
 
-bool is_lost_block_error(const Status& status) { return absl::StrContains(status.message(), kErrorPrefix); }
+bool is_lost_block_error(const Status& status) { return status.GetPayload(kLostBlockPayload).has_value(); }
 
 }  // namespace fedpool::replication

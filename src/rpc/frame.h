@@ -16,7 +16,7 @@ struct FramePrefix {
   uint32_t payload_bytes;
 };
 
-// The header of kRequest and kResponse frames. The payload is a Protobuf message, or the text of an error.
+// The header of kRequest and kResponse frames. The payload is a Protobuf message; for an error, a CallError.
 struct CallHeader {
   uint64_t call_id;
   uint32_t method_id;    // In a request.

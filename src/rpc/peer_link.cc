@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "rpc/call_errors.h"
 
 namespace fedpool::rpc {
 namespace {
@@ -123,7 +124,7 @@ void PeerLink::send_notification(uint32_t method_id, ByteSpan body) {
 void PeerLink::send_response(uint64_t call_id, const Result<SerializedMessage>& response) {
   const CallHeader header{.call_id = call_id, .status_code = static_cast<uint32_t>(response.status().code())};
   if (!response.ok())
-    return write_frame(FrameType::kResponse, get_object_bytes(header), to_bytes(get_message(response.status())));
+    return write_frame(FrameType::kResponse, get_object_bytes(header), to_bytes(encode_call_error(response.status())));
   const size_t byte_count = response->prefix.size() + response->attached_data.size();
   if (byte_count > kMaxFramePayloadBytes) return send_response(call_id, make_message_size_error(byte_count));
   write_frame(FrameType::kResponse, get_object_bytes(header), to_bytes(response->prefix), response->attached_data);
@@ -171,7 +172,7 @@ void PeerLink::complete_call(Frame frame) {
   if (header.status_code == 0) {
     call.response = std::move(frame.payload);
   } else {
-    call.response = Status(static_cast<absl::StatusCode>(header.status_code), std::string(to_text(frame.payload)));
+    call.response = decode_call_error(static_cast<absl::StatusCode>(header.status_code), frame.payload);
   }
   call.completed.notify_all();
 }

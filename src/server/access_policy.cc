@@ -34,7 +34,7 @@ Status ServerAccessPolicy::admit_peer(const rpc::PeerIdentity& peer) const {
   const uint32_t generation = get_generation_(peer.name);
   const bool is_revoked = peer.credential_generation ? *peer.credential_generation < generation
                                                      : membership::is_revoked_generation(generation);
-  return is_revoked ? absl::PermissionDeniedError(membership::describe_revocation(peer.name)) : Status();
+  return is_revoked ? membership::make_revocation_error(peer.name) : Status();
 }
 
 Status ServerAccessPolicy::admit_request(const rpc::LinkPtr& link, uint32_t method_id, ByteSpan body) const {

@@ -15,7 +15,7 @@ from harness.waiting import wait_until
 def start_pool_with_six_voters(fleet: Fleet) -> list[str]:
     """Return the two replicas of the pool "db", which has one shard."""
     fleet.start_cluster(rack_count=6)
-    fill_range(fleet.connect_volume(fleet.create_volume("db", "1MiB", iops=100, copies=2)), 1)
+    fleet.create_volume("db", "1MiB", iops=100, copies=2)
     wait_until(lambda: len(fleet.cli.get_pool("db")["voters"]) == 6, "six voters")
     replicas = fleet.cli.get_pool("db")["members"]
     assert len(replicas) == 2
@@ -31,9 +31,9 @@ def test_rejecting_firewall_does_not_pass_for_stopped_replicas(fleet: Fleet) -> 
     )
     wait_for_pool_state(fleet.cli, "db", "unavailable")
     handle = fleet.connect_volume("db/disk")
-    assert set(count_versions(handle)) == {1}
+    fill_range(handle, 1)
     result = fleet.cli.run_unchecked("pool", "delete", "db")
-    assert (result.returncode, "--force" in result.stderr) == (1, True), result.stderr
+    assert (result.returncode, "does not answer" in result.stderr) == (1, True), result.stderr
     assert [volume["name"] for volume in fleet.cli.get_pool("db")["volumes"]] == ["db/disk"]
     assert set(count_versions(handle)) == {1}
 
@@ -41,6 +41,7 @@ def test_rejecting_firewall_does_not_pass_for_stopped_replicas(fleet: Fleet) -> 
 def test_pool_keeps_its_name_until_its_stopped_replicas_return(loopback_fleet: Fleet) -> None:
     fleet = loopback_fleet
     replicas = start_pool_with_six_voters(fleet)
+    fill_range(fleet.connect_volume("db/disk"), 1)
     fleet.kill_processes("gateway", *replicas)
     assert "recorded but not confirmed" in fleet.cli.run_unchecked("pool", "delete", "db", "--force").stderr
     creation = ("pool", "create", "db", "--capacity=1MiB", "--iops=100", "--p99=5s", "--copies=2")

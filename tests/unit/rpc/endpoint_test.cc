@@ -1,3 +1,4 @@
+#include "rpc/call_errors.h"
 #include "rpc/endpoint_factory.h"
 #include "rpc/peer_link.h"
 #include "runtime/linux_runtime.h"
@@ -138,6 +139,17 @@ TEST_P(EndpointTest, ReturnsResponsesAndErrorsOverOneConnection) {
   registration.reset();
   EXPECT_THAT(call_server(), has_error(StatusCode::kUnimplemented));
   EXPECT_EQ(get_connection_count(), 1);
+}
+
+TEST_P(EndpointTest, ReturnsThePayloadsOfAnError) {
+  Status expected = absl::DataLossError("not UTF-8: \xff");
+  expected.SetPayload("empty", absl::Cord());
+  expected.SetPayload("binary", absl::Cord(std::string("\0\xff", 2)));
+  registration.reset();
+  registration = server->serve<Echo>([&](Echo /*request*/) -> Task<Result<Echo>> { co_return expected; });
+  const Status error = call_server().status();
+  EXPECT_EQ(error, expected);
+  EXPECT_EQ(make_no_answer_error({kServerAddress}, error).GetPayload("binary"), expected.GetPayload("binary"));
 }
 
 TEST_P(EndpointTest, CallsItselfWithoutTheNetwork) {

@@ -144,7 +144,7 @@ TEST_P(EndpointTest, ReturnsResponsesAndErrorsOverOneConnection) {
 TEST_P(EndpointTest, ReturnsThePayloadsOfAnError) {
   Status expected = absl::DataLossError("not UTF-8: \xff");
   expected.SetPayload("empty", absl::Cord());
-  expected.SetPayload("binary", absl::Cord(std::string("\0\xff", 2)));
+  expected.SetPayload("binary", absl::Cord(absl::string_view("\0\xff", 2)));
   registration.reset();
   registration = server->serve<Echo>([&](Echo /*request*/) -> Task<Result<Echo>> { co_return expected; });
   const Status error = call_server().status();

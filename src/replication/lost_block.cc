@@ -35,8 +35,9 @@ Status check_for_lost_blocks(store::ObjectId object_id, BlockRange blocks, const
       const MarkerHeader header{.grant_id = object_id.grant_id, .block = block, .version = extent.version};
       const ByteSpan stored(data.data.data() + (block - blocks.begin) * kBlockBytes, sizeof(header));
       if (std::ranges::equal(stored, get_object_bytes(header))) {
-        Status error = absl::DataLossError(fmt::format("lost block in grant_id={:016x} volume_id={} block_index={}",
-                                               to_number(object_id.grant_id), to_number(object_id.volume_id), block));
+        Status error =
+            absl::DataLossError(fmt::format("lost block in grant_id={:016x} volume_id={} block_index={}",
+                                            to_number(object_id.grant_id), to_number(object_id.volume_id), block));
         error.SetPayload(kLostBlockPayload, absl::Cord());
         return error;
       }

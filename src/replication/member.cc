@@ -64,29 +64,32 @@ Member::Member(MemberContext& context, PoolId pool_id, GrantId grant_id)
       }) {}
 
 void Member::apply_config(const proto::ShardConfig& config) {
-  if (is_deactivated_ || PoolId{config.pool_id()} != pool_id_) return;
+  if (state_ == State::kDeactivated || PoolId{config.pool_id()} != pool_id_) return;
   if (quorum_ && (config.number() <= get_config().number() || config.shard_index() != get_config().shard_index())) {
     return;
   }
   if (get_config_start(config.number() + 1).epoch <= inherited_epoch_ || !validate_config(config).ok()) return;
   auto quorum = std::make_shared<const ShardQuorum>(config);
-  if (quorum_ || quorum->find_member(grant_id_)) install_config(std::move(quorum), false);
+  if (quorum_ || quorum->find_member(grant_id_)) install_config(std::move(quorum), State::kAdmitted);
 }
 
 // The tasks of the member detect a change by the address of the quorum.
 void Member::resume_config(Relocations relocations, bool is_read_only) {
-  install_config(std::make_shared<const ShardQuorum>(get_config(), std::move(relocations)), true, is_read_only);
+  if (state_ == State::kDeactivated) return;
+  install_config(std::make_shared<const ShardQuorum>(get_config(), std::move(relocations)),
+                 is_read_only ? State::kReadOnly : State::kResumed);
+  if (FEDPOOL_PLANTED_BUG("resume_without_recovery") && !is_read_only) state_ = State::kAdmitted;
 }
 
 bool Member::merge_resumptions(const proto::Resumptions& reported) {
   const uint64_t own_epoch = get_resumption_epoch(get_resumptions(), grant_id_);
-  if (is_deactivated_ || !quorum_ || !resumption_record_.merge_entries(reported, *quorum_)) return false;
+  if (state_ == State::kDeactivated || !quorum_ || !resumption_record_.merge_entries(reported, *quorum_)) return false;
   if (get_resumption_epoch(get_resumptions(), grant_id_) > own_epoch) {
     log_warning("another copy of this disk has served shard_index={} of pool_id={:016x}; catching up from the peers",
                 get_config().shard_index(), to_number(pool_id_));
-    index_.reset();
+    state_ = State::kInactive;
     status_.synced_number = 0;
-    install_config(std::make_shared<const ShardQuorum>(get_config()), false);
+    install_config(std::make_shared<const ShardQuorum>(get_config()), State::kAdmitted);
   }
   return true;
 }
@@ -105,18 +108,17 @@ bool Member::check_generation(uint64_t epoch) {
   return false;
 }
 
-void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed, bool is_read_only) {
+void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, State state) {
   const proto::ShardConfig& config = quorum->get_config();
   const std::optional<size_t> index = quorum->find_member(grant_id_);
   const bool was_active = is_active();
   quorum_ = std::move(quorum);
   resumption_record_.drop_expired_entries(*quorum_);
-  index_ = index;
-  if (index && !is_resumed && !may_act_as(context_, *quorum_->get_members()[*index])) index_.reset();
-  if (!is_resumed && resumption_record_.is_superseded()) index_.reset();
-  needs_recovery_ = is_resumed && !FEDPOOL_PLANTED_BUG("resume_without_recovery");
-  is_read_only_ = is_read_only;
-  is_in_other_rack_ = is_active() && context_.fences && !context_.fences->has_rack_of(*quorum_->get_members()[*index]);
+  index_ = index.value_or(0);
+  const bool may_act = index && (state != State::kAdmitted ||
+                                 (may_act_as(context_, get_entry()) && !resumption_record_.is_superseded()));
+  state_ = may_act ? state : State::kInactive;
+  is_in_other_rack_ = is_active() && context_.fences && !context_.fences->has_rack_of(get_entry());
   const uint64_t first_epoch = std::max(min_epoch_, get_base_epoch(config.number()));
   if (is_active()) epoch_record_.raise_epoch(first_epoch);
   if (is_active() || was_active || inherited_epoch_ != 0) remember_epoch(first_epoch);
@@ -124,13 +126,13 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_r
   converged_number_ = config.converged_number();
   if (index) {
     is_standby_ = quorum_->get_standbys()[*index];
-    joined_number_ = quorum_->get_members()[*index]->joined_number();
+    joined_number_ = get_entry().joined_number();
   }
   // A catch-up is short and frees a standby. A move that retains one replica is one failure away from data loss.
   shaped_store_.set_repair_urgent(config.next_replicas().empty() ||
                                   (quorum_->get_replicas() & quorum_->get_next_replicas()).count() <= 1);
   status_.needs_sync = config.converged_number() < required_converged_number_;
-  if (is_active() && !is_standby() && !is_read_only && !is_sync_pending(config))
+  if (is_active() && !is_standby() && !is_read_only() && !is_sync_pending(config))
     status_.synced_number = config.number();
   status_.hidden_range.reset();
   if (!is_active()) unreadable_range_.reset();
@@ -155,32 +157,29 @@ void Member::refuse_epochs_through(uint64_t epoch) {
 
 // An earlier incarnation may have renewed the token under this config.
 uint64_t Member::get_resumption_token() const {
-  const bool is_named = Incarnation{quorum_->get_members()[get_index()]->incarnation()} == context_.incarnation;
+  const bool is_named = Incarnation{get_entry().incarnation()} == context_.incarnation;
   if (is_named && token_renewal_count_ == 0) return 0;
   return to_number(context_.incarnation) + token_renewal_count_;
 }
 
 // A comparison needs no synchronization. Another incarnation or a copy of this disk may have reported one.
 bool Member::is_convergence_excluded() const {
-  return is_active() && quorum_->get_next_replicas()[*index_] &&
+  return state_ == State::kAdmitted && quorum_->get_next_replicas()[index_] &&
          (status_.synced_number != config_number_ || has_learners(get_config())) && !is_comparing(get_config()) &&
-         !needs_recovery_ && Incarnation{quorum_->get_members()[*index_]->incarnation()} == context_.incarnation;
+         Incarnation{get_entry().incarnation()} == context_.incarnation;
 }
 
-void Member::deactivate() {
-  is_deactivated_ = true;
-  index_.reset();
-}
+void Member::deactivate() { state_ = State::kDeactivated; }
 
 bool Member::is_current() const {
   if (!is_active() || is_unverified()) return false;
-  if (FEDPOOL_PLANTED_BUG("no_restart_merge") && quorum_->get_replicas()[*index_]) return true;
+  if (FEDPOOL_PLANTED_BUG("no_restart_merge") && quorum_->get_replicas()[index_]) return true;
   return std::max(converged_number_, recovered_number_) >= joined_number_ || is_verified_since_rejoin();
 }
 
 // A manager would record that, but the one that has readmitted the member may be gone.
 bool Member::is_verified_since_rejoin() const {
-  const proto::ShardMember& entry = *quorum_->get_members()[*index_];
+  const proto::ShardMember& entry = get_entry();
   return context_.fences && verifies_member(context_.fences->get_evidence(), entry) &&
          get_disk_state(get_config(), entry) == proto::ShardMember::UNVERIFIED &&
          is_complete_if_intact(get_config(), grant_id_) && !resumption_record_.is_superseded() &&
@@ -189,7 +188,7 @@ bool Member::is_verified_since_rejoin() const {
 
 void Member::mark_recovered() {
   recovered_number_ = get_config().number();
-  needs_recovery_ = false;
+  if (state_ == State::kResumed) state_ = State::kAdmitted;
   resumption_record_.mark_recovered();
   notify_change();
 }
@@ -415,7 +414,7 @@ void Member::wake_waiters() {
 
 void Member::notify_change() {
   wake_waiters();
-  if (context_.status_listener && !is_deactivated_) context_.status_listener(pool_id_, grant_id_);
+  if (context_.status_listener && state_ != State::kDeactivated) context_.status_listener(pool_id_, grant_id_);
 }
 
 }  // namespace fedpool::replication

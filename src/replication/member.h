@@ -65,6 +65,15 @@ struct VolumeState {
 // The state of one replica or standby, and its only path for changing the store.
 class Member {
  public:
+  // Each config decides anew between kInactive and kAdmitted. The states from kAdmitted on are active.
+  enum class State : uint8_t {
+    kDeactivated,  // The grant is released. Final.
+    kInactive,     // The latest config names no process that this one may act as.
+    kAdmitted,     // It names this process or one that it continues, or the member has recovered after a resumption.
+    kResumed,      // The member acts under a config from before a reboot, and has not recovered yet.
+    kReadOnly,     // As kResumed, but without a bound on its earlier epochs. It recovers only after another resumption.
+  };
+
   Member(MemberContext& context, PoolId pool_id, GrantId grant_id);
 
   [[nodiscard]] MemberContext& get_context() const { return context_; }
@@ -88,10 +97,9 @@ class Member {
   // Whether it has done so with a disk that may be old, and has not caught up. It then serves only its peers, and
   // gateways with a read-only epoch.
   [[nodiscard]] bool is_unverified() const {
-    return is_read_only() || (needs_recovery_ && is_active() && !has_writes_of(*quorum_->get_members()[*index_]));
+    return is_read_only() || (state_ == State::kResumed && !has_writes_of(get_entry()));
   }
-  // Whether it has done so without a bound on its earlier epochs. It catches up only after a further resumption.
-  [[nodiscard]] bool is_read_only() const { return is_read_only_ && is_active(); }
+  [[nodiscard]] bool is_read_only() const { return state_ == State::kReadOnly; }
   // As FenceMemory::has_writes_of(), unless a peer has refuted that.
   [[nodiscard]] bool has_writes_of(const proto::ShardMember& entry) const {
     return context_.fences->has_writes_of(entry) && !resumption_record_.is_superseded();
@@ -117,20 +125,20 @@ class Member {
   void deactivate();
   // Whether the latest config names this member, and this incarnation or one that it resumes. The accessors of the
   // config require it.
-  [[nodiscard]] bool is_active() const { return index_.has_value(); }
+  [[nodiscard]] bool is_active() const { return state_ >= State::kAdmitted; }
   [[nodiscard]] bool has_config(uint64_t number) const { return is_active() && config_number_ == number; }
   // Zero before the first config.
   [[nodiscard]] uint64_t get_config_number() const { return config_number_; }
   [[nodiscard]] const std::shared_ptr<const ShardQuorum>& get_quorum() const { return quorum_; }
   [[nodiscard]] const proto::ShardConfig& get_config() const { return quorum_->get_config(); }
-  [[nodiscard]] size_t get_index() const { return *index_; }
+  [[nodiscard]] size_t get_index() const { return index_; }
+  [[nodiscard]] const proto::ShardMember& get_entry() const { return *quorum_->get_members()[index_]; }
   // Also true for a former member.
   [[nodiscard]] bool is_standby() const { return is_active() && is_standby_; }
-  [[nodiscard]] bool is_former_member() const { return is_active() && quorum_->get_former_members()[*index_]; }
+  [[nodiscard]] bool is_former_member() const { return is_active() && quorum_->get_former_members()[index_]; }
   // The destination of a cancelled move has its own capacity, and keeps all its data.
   [[nodiscard]] bool uses_standby_space() const {
-    return is_standby() &&
-           !(is_former_member() && quorum_->get_members()[*index_]->former_role() == proto::ShardMember::DESTINATION);
+    return is_standby() && !(is_former_member() && get_entry().former_role() == proto::ShardMember::DESTINATION);
   }
   [[nodiscard]] bool is_voting_standby() const {
     return is_standby() && get_config().is_standby_voter() && get_config().replicas_size() % 2 == 0;
@@ -215,7 +223,8 @@ class Member {
     uint64_t number = 0;
   };
 
-  void install_config(std::shared_ptr<const ShardQuorum> quorum, bool is_resumed, bool is_read_only = false);
+  // With kAdmitted, the member becomes inactive unless it may act under the config.
+  void install_config(std::shared_ptr<const ShardQuorum> quorum, State state);
   [[nodiscard]] bool is_verified_since_rejoin() const;
   void wake_waiters();
   [[nodiscard]] std::string get_seal_key(std::optional<VolumeId> volume_id) const;
@@ -225,12 +234,10 @@ class Member {
   GrantId grant_id_;
   ShapedStore shaped_store_;
   std::shared_ptr<const ShardQuorum> quorum_;
-  std::optional<size_t> index_;
-  bool is_deactivated_ = false;
+  State state_ = State::kInactive;
+  size_t index_ = 0;  // Valid while the member is active.
   // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
   bool is_standby_ = false;
-  bool needs_recovery_ = false;
-  bool is_read_only_ = false;
   bool is_in_other_rack_ = false;
   uint64_t config_number_ = 0;
   uint64_t inherited_epoch_ = context_.fences ? context_.fences->get_epoch(grant_id_) : 0;

@@ -53,10 +53,19 @@ One inference went without a replacement. After `server confirm`, a disk counted
 Such a member now rejoins as unverified, and recovers from its peers like any other after a reboot.
 
 `tools/harness/stored_states.py` stops a cluster of 0.4.1 in seven states. Each is opened twice: from an archive, at new addresses and
-without shared memory, and in place.
+without shared memory, and in place. All passed at once, so I checked that they can fail. A build that ignored stored seals
+returned the failed write in both tests of that state. Temporary log lines showed the old destination role on every server of the
+cancelled move, and reversible writes on all three replicas of the undo logs.
 
 The cancelled move took four attempts to produce. Cancelling the drain does not cancel its move, nor does draining the destination.
 Killing the destination does, but a stopped replica must prevent the convergence, and that needs two further voters.
+
+## Errors across a link
+
+Two callers recognized an error by a substring of its message: a lost block, and the revocation of the calling gateway. With
+releases side by side, a reworded message would silently change their behaviour. An error response now carries the payloads of
+its `absl::Status`, and both test a payload. A fixed reason code in the frame header would have been smaller, but the revocation
+needs the gateway's name.
 
 ## A wrong test
 

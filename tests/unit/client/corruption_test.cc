@@ -243,6 +243,17 @@ TEST_F(Corruption, ReadCombinesReplicasThatEachHaveAnotherCorruptBlock) {
   EXPECT_TRUE(std::ranges::equal(*data, bytes));
 }
 
+// A corrupt copy may become readable again, and a lost block marker cannot.
+TEST_F(Corruption, PeerWithALostBlockMarkerIsNotRetainedAsASource) {
+  fill_shard(1);
+  corrupt_blocks(0, 2);
+  move_shard({1});
+  move_shard({1, 2});
+  simulation.advance_time(1min);
+  EXPECT_THAT(servers[2].get_status().searched_grant_ids, testing::Contains(servers[1].grant_id));
+  EXPECT_THAT(servers[2].get_status().retained_grant_ids, testing::IsEmpty());
+}
+
 TEST_F(Corruption, UnalignedWriteReplacesALostBlock) {
   Gateway& gateway = fill_shard(1);
   corrupt_blocks(0, 2);

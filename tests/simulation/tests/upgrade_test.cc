@@ -1,0 +1,76 @@
+// Fleets whose servers support different ranges of protocol versions.
+
+#include "membership/server_record.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+class Upgrade : public testing::Test {
+ protected:
+  // Returns the version of a later release whose range is that of this program, raised by these amounts.
+  static rpc::SoftwareVersion make_later_version(uint16_t min_increment, uint16_t max_increment) {
+    rpc::SoftwareVersion version = rpc::get_program_version();
+    version.release = {99, max_increment, 0};
+    version.min_protocol_version = version.max_protocol_version + min_increment;
+    version.max_protocol_version += max_increment;
+    return version;
+  }
+
+  void restart_rack(const std::string& rack, const rpc::SoftwareVersion& version) {
+    for (SimulatedServer* server : cluster_.list_rack_servers(rack)) {
+      cluster_.run_task(server->get_instance()->prepare_shutdown());
+      server->get_options().version = version;
+      restart_server(*server);
+    }
+    cluster_.advance_time(5s);
+  }
+
+  // By highest protocol version.
+  std::map<uint32_t, size_t> count_live_servers() {
+    std::map<uint32_t, size_t> counts;
+    const auto records = cluster_.run_task(cluster_.get_admin().list_servers()).value();
+    for (const proto::ServerRecord& record : records) {
+      if (membership::is_alive(record)) ++counts[record.offer().max_protocol_version()];
+    }
+    return counts;
+  }
+
+  static constexpr size_t kRackCount = 4;
+  static constexpr size_t kServersPerRack = 2;
+
+  const uint32_t present_version_ = rpc::get_program_version().max_protocol_version;
+  LoadedCluster cluster_{{.rack_count = kRackCount, .servers_per_rack = kServersPerRack}};
+  PoolId pool_id_ = cluster_.create_loaded_pool();
+};
+
+TEST_F(Upgrade, RackByRackCausesNoErrorAndNoMoveIfTheRangesOverlap) {
+  std::set<std::string> racks;
+  for (const SimulatedServer& server : cluster_.get_servers()) racks.insert(server.get_rack());
+  size_t upgraded_count = 0;
+  for (const std::string& rack : racks) {
+    restart_rack(rack, make_later_version(0, 1));
+    ASSERT_OK(cluster_.wait_until_settled()) << rack;
+    upgraded_count += kServersPerRack;
+    std::map<uint32_t, size_t> counts = count_live_servers();
+    EXPECT_EQ(counts[present_version_ + 1], upgraded_count);
+    EXPECT_EQ(counts[present_version_], kRackCount * kServersPerRack - upgraded_count);
+  }
+  EXPECT_OK(cluster_.verify_final_state());
+  EXPECT_EQ(cluster_.get_counters(pool_id_).started_move_count(), 0);
+}
+
+TEST_F(Upgrade, RackWithADisjointRangeIsRepairedLikeAFailedOne) {
+  const std::string rack = cluster_.find_manager(pool_id_)->get_rack();
+  restart_rack(rack, make_later_version(1, 2));
+  cluster_.advance_time(2min);
+  const proto::PoolStatus status = cluster_.get_pool_status(pool_id_);
+  EXPECT_EQ(status.state(), proto::POOL_STATE_HEALTHY);
+  for (const std::string& name : status.members()) EXPECT_NE(cluster_.get_server(name).get_rack(), rack);
+  EXPECT_EQ(count_live_servers()[present_version_ + 2], 0);
+  restart_rack(rack, make_later_version(0, 2));
+  EXPECT_OK(cluster_.verify_final_state());
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

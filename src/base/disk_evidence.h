@@ -15,8 +15,6 @@ inline bool continues_incarnation(const proto::DiskEvidence& evidence, Incarnati
 }
 
 // Identifies the operator's latest confirmation of the disk. Returns 0 if there is none.
-inline uint64_t get_confirmation_id(const proto::DiskEvidence& evidence) {
-  return evidence.confirmation_id();
-}
+inline uint64_t get_confirmation_id(const proto::DiskEvidence& evidence) { return evidence.confirmation_id(); }
 
 }  // namespace fedpool

@@ -62,12 +62,13 @@ Simulated, 600 seeds and about 850 rollbacks per row:
 |---|---|
 | All rules | 0 |
 | The record is ignored | 55 |
-| No periodic write | PERIODIC |
+| No periodic write | 0 |
 | No sync for a seal | 2 |
 | No sync for a rewrite or pending write | 0 |
 
 A rewrite is followed by a seal, whose sync usually covers it. Only a pending write that a read returns depends on the last rule,
-and a directed test shows that.
+and a directed test shows that. The periodic write matters where no sync is requested: for acknowledged writes
+under `server confirm`, trust or one copy, which directed tests cover too.
 
 On real processes, with eight servers in four racks, two copies and a busy machine, all hosts lost power. Four trials per row:
 

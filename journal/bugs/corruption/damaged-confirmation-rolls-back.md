@@ -1,4 +1,4 @@
-# Damage to an only copy and to its confirmation rolls it back (open)
+# Damage to an only copy and to its confirmation rolls it back (assumption A2)
 
 - **Found by:** the developers, by reading, and then shown on a simulated device.
 - **How it shows:** a pool with one copy loses power under load. If the last acknowledged block and the header of the next commit's inline
@@ -9,4 +9,4 @@
   `one_copy_pool_misses_iops` on real processes, it got 2,231 of 2,328 writes a second, with a median of 222 to 238 ms instead of 8 ms. Reverted,
   since the fault model tolerates no corrupt disk in a pool with one copy.
 - **Rejected:** a second copy of an inline tail would be adjacent to the first, and its damage just as invisible.
-- **Test:** `StoreCorruptionTest.KnownIssueDamageToAnOnlyCopyAndItsInlineConfirmationRollsBack`.
+- **Test:** `StoreCorruptionTest.DamageToAnOnlyCopyAndItsInlineConfirmationRollsBack`.

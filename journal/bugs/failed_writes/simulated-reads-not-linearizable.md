@@ -9,3 +9,6 @@ Four pass with the former exemption for unacknowledged values on rolled-back or 
 two copies and no disk fault: a gateway was cut off from both replicas during two writes of one block. After the partition, three reads
 returned the first write. Then the shard converged, and the next read returned the previous contents. The seed also fails without
 the wait of c4a0b3b9. No fix was attempted.
+
+The other four seeds were an old disk that a reboot had hidden. The [host record](../../host-record.md) ends that case, and
+`BareMajority.*` in `tests/simulation/tests/host_record_test.cc` has its histories.

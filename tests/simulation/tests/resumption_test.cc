@@ -328,6 +328,18 @@ TEST_F(Resumption, RebootAtANewAddressServesWithoutAManager) {
   EXPECT_EQ(cluster_.find_manager(pool_id_), nullptr);
 }
 
+TEST_F(Resumption, KnownIssueDiskWithoutItsHostRecordWaitsForAManager) {
+  cut_power();
+  replicas_[1]->restore_host({replicas_[1]->get_device().get_image()});
+  start_servers(replicas_);
+  cluster_.advance_time(20s);
+  expect_known_read_failure();
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (!server.is_serving()) server.start();
+  }
+  EXPECT_EQ(read_value(), 1);
+}
+
 TEST_F(Resumption, RestartInANewRackServesWithoutALinkToAPeer) {
   stop_three_voters();
   cluster_.get_network().partition({&replicas_[1]->get_process()},

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "store/format/journal_page.h"
 #include "store/journal/journal_writer.h"
 #include "unit/store/store_harness.h"
@@ -242,8 +240,8 @@ TEST_F(StoreCorruptionTest, OnlyCopiesUnderLoadNeedNoEmptyCommitAndSurviveDamage
   }
 }
 
-// See journal/bugs/corruption/damaged-confirmation-rolls-back.md.
-TEST_F(StoreCorruptionTest, KnownIssueDamageToAnOnlyCopyAndItsInlineConfirmationRollsBack) {
+// Assumption A2 of docs/guarantees.md. See journal/bugs/corruption/damaged-confirmation-rolls-back.md.
+TEST_F(StoreCorruptionTest, DamageToAnOnlyCopyAndItsInlineConfirmationRollsBack) {
   device.get_options().min_latency = device.get_options().max_latency = 1ms;
   ASSERT_OK(open({.uses_write_back = false}));
   Version acknowledged;
@@ -282,8 +280,7 @@ TEST_F(StoreCorruptionTest, KnownIssueDamageToAnOnlyCopyAndItsInlineConfirmation
   ASSERT_EQ(last_tails.size(), 1);
   device.corrupt_bytes(to_byte_count(last_tails[0]), sizeof(PageHeader));
   ASSERT_OK(open());
-  const bool is_rolled_back = store->get_used_bytes() < to_byte_count(acknowledged.sequence);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_rolled_back), "is_rolled_back");
+  EXPECT_LT(store->get_used_bytes(), to_byte_count(acknowledged.sequence));
 }
 
 TEST_F(StoreCorruptionTest, RepairsAnyOneJournalOrCheckpointBlock) {

@@ -21,7 +21,8 @@ class SearchPass {
       std::set<std::string> silent_names = co_await poll_.ask_servers(query_.published_voters);
       if (newer_replicas_.empty()) silent_names.merge(co_await poll_.ask_fleet());
       if (query_.is_disk_old && !has_remote_answer_ && silent_names.empty()) {
-        silent_names.insert("the servers that this old disk does not know, or delete its host record and reboot if there are none");
+        silent_names.insert(
+            "the servers that this old disk does not know, or delete its host record and reboot if there are none");
       }
       if (!newer_replicas_.empty()) silent_names.clear();
       query_.handle_silence(silent_names);

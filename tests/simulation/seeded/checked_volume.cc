@@ -245,8 +245,8 @@ void CheckedVolume::split_history_by_block() {
   }
 }
 
-// A write that was read but not yet acknowledged may vanish when every disk that holds it is destroyed, or one is rolled
-// back across a reboot without a host record that stays current. These are the assumptions A3 and A1 of
+// A write that was read but not yet acknowledged may vanish when every disk that holds it is destroyed, or one is
+// rolled back across a reboot without a host record that stays current. These are the assumptions A3 and A1 of
 // docs/guarantees.md. Requires operations of one block each.
 void CheckedVolume::forget_rolled_back_reads(const Rollback& rollback) {
   if (!rollback.is_destruction && !rollback.is_undetectable()) return;
@@ -284,7 +284,8 @@ void CheckedVolume::reopen_failed_writes(const Rollback& rollback) {
   for (HistoryOperation& write : history_) {
     if (write.kind != Kind::kIndeterminateWrite || write.start_time > to_history_time(rollback.time)) continue;
     const Holders holders = find_holders(write, write.first_sector, rollback.time);
-    if (holders.version_by_server.empty() || (write.values.front() != 0 && holders.quorum_version != Version())) continue;
+    if (holders.version_by_server.empty() || (write.values.front() != 0 && holders.quorum_version != Version()))
+      continue;
     int64_t decision_time = kNoEndTime;
     int64_t overwrite_time = kNoEndTime;
     for (const HistoryOperation& other : history_) {

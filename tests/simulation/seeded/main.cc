@@ -122,8 +122,8 @@ int main(int argument_count, char** arguments) {
                                                                {"late_volumes", kLateVolumes},
                                                                {"failed_writes", kFailedWrites},
                                                                {"old_disks", kOldDisks},
-{"restored_hosts", kRestoredHosts},
-{"large_volumes", kLargeVolumes}};
+                                                               {"restored_hosts", kRestoredHosts},
+                                                               {"large_volumes", kLargeVolumes}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));

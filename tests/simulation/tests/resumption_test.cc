@@ -138,20 +138,20 @@ class Resumption : public testing::Test {
 
   // The rebooted replica and two absent voters are a majority of the five next voters, but not of the six present ones.
   void reboot_replica_in_change_of_voters() {
-  SimulatedServer* manager = cluster_.find_manager(pool_id_);
-  ServerList others = list_voters(cluster_, pool_id_);
-  std::erase_if(others, [&](auto* voter) { return voter == standby_ || std::ranges::count(replicas_, voter) > 0; });
-  ASSERT_NE(manager, standby_);
-  for (ServerList* servers : {&replicas_, &others})
-    std::ranges::partition(*servers, [&](auto* server) { return server == manager; });
-  const consensus::Group& group = *replicas_[2]->find_group(consensus::GroupId{to_number(pool_id_)});
-  const auto get_raft_config = [&] { return group.summarize_log()->config.SerializeAsString(); };
-  const std::string initial_config = get_raft_config();
-  ASSERT_OK(set_drain(cluster_, *others.at(1)));
-  ASSERT_EQ(get_raft_config(), initial_config);
-  ASSERT_TRUE(cluster_.wait_until([&] { return get_raft_config() != initial_config; }, 20s, 20us));
-  for (SimulatedServer* server : {replicas_[0], others[0]}) server->crash();
-  reboot_server(*replicas_[1]);
+    SimulatedServer* manager = cluster_.find_manager(pool_id_);
+    ServerList others = list_voters(cluster_, pool_id_);
+    std::erase_if(others, [&](auto* voter) { return voter == standby_ || std::ranges::count(replicas_, voter) > 0; });
+    ASSERT_NE(manager, standby_);
+    for (ServerList* servers : {&replicas_, &others})
+      std::ranges::partition(*servers, [&](auto* server) { return server == manager; });
+    const consensus::Group& group = *replicas_[2]->find_group(consensus::GroupId{to_number(pool_id_)});
+    const auto get_raft_config = [&] { return group.summarize_log()->config.SerializeAsString(); };
+    const std::string initial_config = get_raft_config();
+    ASSERT_OK(set_drain(cluster_, *others.at(1)));
+    ASSERT_EQ(get_raft_config(), initial_config);
+    ASSERT_TRUE(cluster_.wait_until([&] { return get_raft_config() != initial_config; }, 20s, 20us));
+    for (SimulatedServer* server : {replicas_[0], others[0]}) server->crash();
+    reboot_server(*replicas_[1]);
   }
 
   // Guarantee 4 promises this read, because a majority of the replicas runs.

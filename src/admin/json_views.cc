@@ -56,6 +56,7 @@ Json make_json(const proto::ServerRecord& record) {
           {"rack", record.server().rack()},
           {"state", membership::get_state_name(record)},
           {"disk", membership::get_condition_name(offer.disk_condition())},
+          {"has_host_record", !offer.lacks_host_record()},
           {"maintenance_ms", record.maintenance_ms()},
           {"address", record.server().address()},
           {"id", format_server_id(record.server())},
@@ -150,7 +151,7 @@ Json make_json(const VolumeInfo& volume) {
   return {{"name", volume.pool_name + "/" + volume.volume_name},
           {"pool", volume.pool_name},
           {"volume", volume.volume_name},
-          {"export", volume.export_name.empty() ? Json() : Json(volume.export_name)},
+          {"export", volume.export_name},
           {"size_bytes", volume.size_bytes}};
 }
 

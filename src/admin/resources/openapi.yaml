@@ -389,7 +389,7 @@ components:
       required: [name, pool, volume, export, size_bytes]
       properties:
         name: {type: string, description: "POOL/VOLUME. As an NBD export name, it also matches a later volume of that name."}
-        export: {type: string, nullable: true, description: "POOL/VOLUME/ID, the NBD export name that is never reused."}
+        export: {type: string, description: "POOL/VOLUME/ID, the NBD export name that is never reused."}
         pool: {type: string}
         volume: {type: string}
         size_bytes: {type: integer, format: int64}
@@ -441,6 +441,7 @@ components:
         rack: {type: string}
         state: {type: string, enum: [up, slow, stalled, cloned, draining, drained, maintenance, down]}
         disk: {type: string, enum: [normal, slow, stalled, cloned]}
+        has_host_record: {type: boolean, description: "If false, a reboot of this server hides an old disk."}
         maintenance_ms: {type: integer, description: "The rest of the maintenance window, or 0."}
         address: {type: string}
         id: {type: string, description: "Identity of the disk."}

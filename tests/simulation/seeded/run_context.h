@@ -15,6 +15,13 @@ struct Rollback {
   TimePoint image_time;
   TimePoint time;
   bool is_destruction = false;
+  bool is_host_restore = false;    // The host record was restored too.
+  bool has_record_failed = false;  // At some time since image_time.
+
+  // Whether assumption A1 of docs/guarantees.md applies.
+  [[nodiscard]] bool is_undetectable() const {
+    return (is_host_restore || has_record_failed) && server->has_rebooted_in_downtime(time);
+  }
 };
 
 // The monitored cluster of one seed, and what its workloads, faults and checks need to know of each other.
@@ -48,6 +55,8 @@ struct RunContext {
   bool has_latent_corruption = false;
   std::set<std::string> corrupted_server_names;
   std::vector<Rollback> rollbacks;
+  // By server name: when its host record follows the disk again after the latest fault.
+  std::map<std::string, TimePoint> host_record_recovery_times;
   // The servers that have had an empty disk installed, and so have former identities.
   std::set<std::string> erased_server_names;
   // An empty disk replaces a server only under the same name, so no server is both renamed and damaged.

@@ -223,6 +223,17 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.former_voter_probability = 1;
       scenario.focused_faults = {"sole_voter_disk", "old_disk", "partition", "drain", "scratch_pools"};
       break;
+    case Focus::kRestoredHosts:
+      scenario.bare_majority_host_probability = 0.4;
+      scenario.focused_faults = {"bad_system_disk"};
+      [[fallthrough]];
+    case Focus::kOldDisks:
+      limit_copy_counts(scenario, 3, 5);
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.mean_fault_interval = 8s;
+      scenario.fault_phase_duration = 30s;
+      scenario.focused_faults.insert({"bare_majority_rollback", "gateway_crash", "scratch_pools"});
+      break;
     case Focus::kLargeFleet:
       scenario.is_large_fleet = true;
       break;
@@ -308,10 +319,13 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   }
   scenario.cluster.concurrent_init_count = draw_value(random, {1, 1, 1, 3});
   scenario.is_large_fleet = random.draw_bool(0.15);
+  scenario.trusts_host_records = random.draw_bool(0.3);
   apply_focus(scenario, focus, random);
   scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
-                                       bytes_per_second = scenario.device_bytes_per_second](
-                                          size_t, server::ServerOptions&, ServerHardware& hardware) mutable {
+                                       bytes_per_second = scenario.device_bytes_per_second,
+                                       trusts_host_record = scenario.trusts_host_records](
+                                          size_t, server::ServerOptions& options, ServerHardware& hardware) mutable {
+    options.trusts_host_record = trusts_host_record;
     hardware = draw_hardware(random);
     hardware.device_bytes = std::max(hardware.device_bytes, min_device_bytes);
     if (bytes_per_second == 0) return;
@@ -327,6 +341,7 @@ std::string describe_scenario(const Scenario& scenario) {
                                  scenario.cluster.rack_count, scenario.cluster.servers_per_rack,
                                  scenario.cluster.gateway_count, kOverlapNames.at(to_number(scenario.overlap)));
   for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
+  if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/range/irange.hpp>
+
 #include "admin/admin_client.h"
 #include "admin/fleet_summary.h"
 #include "admin/pool_fit.h"
@@ -17,8 +19,10 @@ constexpr size_t kSampleSize = 512;
 constexpr size_t kBidWindowSize = 64;
 constexpr Duration kBidTimeout = 1s;
 
-// Returns a warning if the pool takes headroom that the loss of a rack would need, or an empty string.
-std::string check_rack_headroom(std::vector<proto::RackSummary> racks, const proto::PoolTarget& target) {
+// Returns a warning if `pool_count` new pools take headroom that the loss of a rack would need, or an empty string.
+std::string check_rack_headroom(std::vector<proto::RackSummary> racks, proto::PoolTarget target, uint64_t pool_count) {
+  target.set_capacity_bytes(target.capacity_bytes() * pool_count);
+  target.set_iops(target.iops() * pool_count);
   ClusterStatus status{std::move(racks)};
   *status.pools.emplace_back().mutable_target() = target;
   proto::RackSummary& added_grants = status.racks.emplace_back();
@@ -33,19 +37,27 @@ std::string check_rack_headroom(std::vector<proto::RackSummary> racks, const pro
 }  // namespace
 
 Task<Result<PoolCreation>> AdminClient::create_and_assess_pool(std::string pool_name, proto::PoolTarget target,
-                                                               bool is_dry_run) {
+                                                               PoolCreationOptions options) {
   Result<std::vector<proto::RackSummary>> racks = co_await fleet_.list_gossiped_racks();
   if (racks.ok() && membership::count_servers(sum_racks(*racks)) <= kMaxProbedServerCount)
     racks = co_await fleet_.list_racks();
   if (!racks.ok()) co_return racks.status();
-  const Result<CreateOutcome> outcome = co_await create_pool(pool_name, target, is_dry_run);
+  const std::string warning = check_rack_headroom(*racks, target, 1);
+  const bool is_refused = options.requires_headroom && !warning.empty();
+  // A refused pool gets a dry run, because the creation of an existing pool succeeds.
+  const Result<CreateOutcome> outcome = co_await create_pool(pool_name, target, options.is_dry_run || is_refused);
   if (!outcome.ok()) co_return outcome.status();
   PoolCreation creation{*outcome};
-  if (*outcome != CreateOutcome::kAlreadyExists) creation.warning = check_rack_headroom(*racks, target);
+  if (*outcome == CreateOutcome::kAlreadyExists) co_return creation;
+  if (is_refused) co_return absl::ResourceExhaustedError(warning);
+  creation.warning = warning;
   if (*outcome != CreateOutcome::kWouldFit) co_return creation;
   const Result<uint64_t> pool_count = co_await count_fitting_pools(target);
   if (!pool_count.ok()) co_return pool_count.status();
   creation.fitting_count = std::max<uint64_t>(*pool_count, 1);
+  const auto counts = boost::irange<uint64_t>(1, *creation.fitting_count + 1);
+  const auto has_headroom = [&](uint64_t count) { return check_rack_headroom(*racks, target, count).empty(); };
+  creation.fitting_count_with_headroom = std::partition_point(counts.begin(), counts.end(), has_headroom) - counts.begin();
   co_return creation;
 }
 

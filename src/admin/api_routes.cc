@@ -140,10 +140,13 @@ Reply get_pool(const ApiCall& call) { co_return make_response(co_await call.admi
 
 Reply create_pool(const ApiCall& call) {
   const Result<PoolCreation> creation =
-      co_await call.admin.create_and_assess_pool(call.names[0], make_target(get_target_change(call)), call.is_dry_run);
+      co_await call.admin.create_and_assess_pool(call.names[0], make_target(get_target_change(call)), {.is_dry_run = call.is_dry_run, .requires_headroom = call.requires_headroom});
   if (!creation.ok()) co_return creation.status();
   Json document = Json::object();
-  if (const auto& count = creation->fitting_count) document["fitting_count"] = *count;
+  if (const auto& count = creation->fitting_count) {
+    document["fitting_count"] = *count;
+    document["fitting_count_with_headroom"] = creation->fitting_count_with_headroom;
+  }
   if (!creation->warning.empty()) document["warning"] = creation->warning;
   co_return make_creation_response(creation->outcome, std::move(document));
 }
@@ -253,7 +256,7 @@ std::span<const ApiRoute> get_api_routes() {
        create_pool,
        {"capacity_bytes", "iops", "p99_ms"},
        {"copies", "write_percent"},
-       {"dry_run"}},
+       {"dry_run", "require_headroom"}},
       {"PATCH",
        "/api/v1/pools/{pool}",
        set_pool_target,

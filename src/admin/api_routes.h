@@ -16,6 +16,7 @@ struct ApiCall {
   // The fields of the body. Those that end in "_ms" are converted to microseconds.
   std::map<std::string, uint64_t> fields;
   bool is_dry_run = false;
+  bool requires_headroom = false;
   bool is_forced = false;
   uint32_t since_s = kDefaultSloDuration / 1s;
   Page page;

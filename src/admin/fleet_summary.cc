@@ -23,6 +23,20 @@ constexpr Resource kCapacity{get_usable_bytes, &proto::RackSummary::granted_capa
                              [](const proto::PoolTarget& target) { return target.capacity_bytes() * target.copies(); }};
 constexpr Resource kIops{get_usable_iops, &proto::RackSummary::granted_iops, get_device_iops};
 
+// Returns the part of the pool's target that it has been granted. A repair restores only that, and the pool's own
+// status reports the rest.
+proto::PoolTarget get_granted_target(const proto::PoolStatus& pool) {
+  proto::PoolTarget target = pool.target();
+  if (pool.granted_bytes() == 0 || target.capacity_bytes() == 0) return target;
+  const uint64_t granted_copies = std::max<uint64_t>({1, pool.min_copy_count(), pool.granted_bytes() / target.capacity_bytes()});
+  target.set_copies(std::min<uint64_t>(target.copies(), granted_copies));
+  target.set_capacity_bytes(std::min(target.capacity_bytes(), pool.granted_bytes() / target.copies()));
+  if (const uint64_t device_iops = get_device_iops(target); device_iops > pool.granted_iops()) {
+    target.set_iops(static_cast<double>(target.iops()) * pool.granted_iops() / device_iops);
+  }
+  return target;
+}
+
 // Returns how much of `resource` is missing if all pools of `status` must fit in `max_fraction` of `racks`.
 uint64_t compute_shortfall(const ClusterStatus& status, const std::vector<proto::RackSummary>& racks,
                            const Resource& resource, double max_fraction) {
@@ -35,8 +49,9 @@ uint64_t compute_shortfall(const ClusterStatus& status, const std::vector<proto:
   for (uint32_t skipped_count = 0; skipped_count < std::max<size_t>(1, amounts.size()); ++skipped_count) {
     uint64_t required = 0;
     for (const proto::PoolStatus& pool : status.pools) {
-      const uint32_t copies = pool.target().copies();
-      if (copies > skipped_count) required += resource.get_required(pool.target()) * (copies - skipped_count) / copies;
+      const proto::PoolTarget target = get_granted_target(pool);
+      const uint32_t copies = target.copies();
+      if (copies > skipped_count) required += resource.get_required(target) * (copies - skipped_count) / copies;
     }
     // The grants on servers that are down are missing from the rack sums, but their pools still need them.
     if (skipped_count == 0) required = std::max(required, std::invoke(resource.get_granted, sum_racks(status.racks)));
@@ -69,7 +84,7 @@ RackLossAssessment assess_largest_rack(const ClusterStatus& status, const Resour
   racks.erase(largest);
 
   uint32_t max_copies = 0;
-  for (const proto::PoolStatus& pool : status.pools) max_copies = std::max(max_copies, pool.target().copies());
+  for (const proto::PoolStatus& pool : status.pools) max_copies = std::max(max_copies, get_granted_target(pool).copies());
   const int64_t missing_rack_count =
       max_copies - std::ranges::count_if(racks, [](const auto& rack) { return get_usable_bytes(rack) > 0; });
   if (missing_rack_count > 0) {
@@ -108,6 +123,7 @@ proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks) {
     sum.set_draining_count(sum.draining_count() + rack.draining_count());
     sum.set_drained_count(sum.drained_count() + rack.drained_count());
     sum.set_down_count(sum.down_count() + rack.down_count());
+    sum.set_unknown_count(sum.unknown_count() + rack.unknown_count());
     sum.set_slow_count(sum.slow_count() + rack.slow_count());
     sum.set_stalled_count(sum.stalled_count() + rack.stalled_count());
     sum.set_cloned_count(sum.cloned_count() + rack.cloned_count());
@@ -132,7 +148,8 @@ StateCounts count_servers_by_state(const proto::RackSummary& rack) {
           {"draining", rack.draining_count()},
           {"drained", rack.drained_count()},
           {"maintenance", rack.maintenance_down_count()},
-          {"down", rack.down_count() - rack.maintenance_down_count()}};
+          {"unknown", rack.unknown_count()},
+          {"down", count_failed_servers(rack)}};
 }
 
 StateCounts count_pools_by_state(const std::vector<proto::PoolStatus>& pools) {

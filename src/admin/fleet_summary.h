@@ -30,6 +30,11 @@ inline uint64_t get_usable_bytes(const proto::RackSummary& rack) {
 }
 inline uint64_t get_usable_iops(const proto::RackSummary& rack) { return rack.advertised_iops() - rack.closed_iops(); }
 
+// Excludes the servers in maintenance, and those whose state is unknown.
+inline uint32_t count_failed_servers(const proto::RackSummary& rack) {
+  return rack.down_count() - rack.maintenance_down_count() - rack.unknown_count();
+}
+
 // Pairs of a state name and a count, for every state, the normal one first.
 using StateCounts = std::vector<std::pair<std::string, uint64_t>>;
 

@@ -58,8 +58,10 @@ std::optional<std::vector<std::string>> match_path(const ApiRoute& route, const 
 
 Status parse_query_value(const std::string& name, const std::string& text, ApiCall& call) {
   if (name == "after") return validate_name(call.page.after_name = text);
-  if (name == "dry_run" || name == "force") {
-    const bool is_valid = absl::SimpleAtob(text, name == "force" ? &call.is_forced : &call.is_dry_run);
+  const std::map<std::string, bool*> switches{
+      {"dry_run", &call.is_dry_run}, {"force", &call.is_forced}, {"require_headroom", &call.requires_headroom}};
+  if (switches.contains(name)) {
+    const bool is_valid = absl::SimpleAtob(text, switches.at(name));
     return is_valid ? Status() : absl::InvalidArgumentError(name + " must be true or false");
   }
   uint32_t number = 0;

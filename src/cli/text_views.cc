@@ -142,6 +142,7 @@ std::string format_moves(const proto::PoolStatus& pool) {
 std::string format_text(const admin::ClusterStatus& status) {
   const proto::RackSummary fleet = admin::sum_racks(status.racks);
   std::vector<std::string> failures;
+  std::vector<std::string> unanswered;
   std::vector<std::string> maintenance;
   std::vector<std::string> unrecorded;
   for (const proto::RackSummary& rack : status.racks) {
@@ -149,7 +150,8 @@ std::string format_text(const admin::ClusterStatus& status) {
       if (server_count > 0)
         items.push_back(fmt::format("{} ({} of {})", rack.rack(), server_count, membership::count_servers(rack)));
     };
-    add_rack(failures, rack.down_count() - rack.maintenance_down_count());
+    add_rack(failures, admin::count_failed_servers(rack));
+    add_rack(unanswered, rack.unknown_count());
     add_rack(maintenance, rack.maintenance_count());
     add_rack(unrecorded, rack.no_host_record_count());
   }
@@ -158,6 +160,7 @@ std::string format_text(const admin::ClusterStatus& status) {
   summary.add_row({"Servers", fmt::format("{} in {} rack{}", format_state_counts(admin::count_servers_by_state(fleet)),
                                           status.racks.size(), status.racks.size() == 1 ? "" : "s")});
   if (!failures.empty()) summary.add_row({"Down", format_names(failures)});
+  if (!unanswered.empty()) summary.add_row({"No answer", format_names(unanswered) + "; the sums below omit them"});
   if (!maintenance.empty()) summary.add_row({"Maintenance", format_names(maintenance)});
   if (!unrecorded.empty()) {
     summary.add_row({"Warning", "no host record, so a reboot hides an old disk: " + format_names(unrecorded)});
@@ -169,7 +172,7 @@ std::string format_text(const admin::ClusterStatus& status) {
   summary.add_row({"IOPS", fmt::format("{} of {} granted ({})", format_count(fleet.granted_iops()),
                                        format_count(admin::get_usable_iops(fleet)),
                                        format_percentage(fleet.granted_iops(), admin::get_usable_iops(fleet)))});
-  summary.add_row({"Headroom", describe_rack_loss(admin::assess_rack_loss(status))});
+  summary.add_row({"Headroom", fleet.unknown_count() > 0 ? "unknown" : describe_rack_loss(admin::assess_rack_loss(status))});
   summary.add_row({"Pools", format_state_counts(admin::count_pools_by_state(status.pools))});
   summary.add_row({"Moves", summarize_moves(status.pools)});
   if (status.pools.empty()) return summary.format_rows();

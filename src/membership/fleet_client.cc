@@ -133,6 +133,11 @@ class RackCollector {
     });
     for (ServerRecord& record : *longest.mutable_records()) record.set_liveness(ServerRecord::DOWN);
     *longest.mutable_summary() = make_silent_summary(longest.summary());
+    // This caller's timeout does not show that the servers are down, unless the gossip agrees.
+    const proto::RackSummary& gossiped = fleet_.racks(rack_index).summary();
+    proto::RackSummary& summary = *longest.mutable_summary();
+    summary.set_unknown_count(std::min<uint64_t>(count_live_servers(gossiped) + gossiped.unknown_count(),
+                                                 summary.down_count() - summary.maintenance_down_count()));
     longest.clear_mirror_addresses();
     listings_[rack_index] = std::move(longest);
   }

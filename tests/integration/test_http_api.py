@@ -83,6 +83,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     assert api.send_request("PUT", "pools/db?dry_run=true", TARGET) == {
         "outcome": "would_fit",
         "fitting_count": pytest.approx(19, abs=2),
+        "fitting_count_with_headroom": pytest.approx(13, abs=2),
     }
     assert api.send_request("PUT", "pools/db", TARGET, expected_status=201) == {"outcome": "created"}
     assert api.send_request("PUT", "pools/db", TARGET) == {"outcome": "already_exists"}

@@ -166,6 +166,10 @@ paths:
       summary: Create a pool, and return once its grants are held.
       parameters:
         - {name: dry_run, in: query, description: Only check whether the target fits., schema: {type: boolean}}
+        - name: require_headroom
+          in: query
+          description: Refuse the pool if the fleet could then not absorb the loss of a rack.
+          schema: {type: boolean}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NewTarget"}}}
@@ -606,6 +610,7 @@ components:
       properties:
         outcome: {type: string, enum: [created, already_exists, would_fit]}
         fitting_count: {type: integer, description: "After a dry run, an estimate of how many such pools fit."}
+        fitting_count_with_headroom: {type: integer, description: "How many of those leave headroom for the loss of a rack."}
         warning: {type: string, description: "Present if the pool leaves no headroom for the loss of a rack."}
     ErrorDetails:
       type: object

@@ -42,6 +42,20 @@ TEST(RackLoss, NamesEachShortfall) {
   EXPECT_THAT(assess_rack_loss(make_status({0}, kGiB, 1)).shortfalls, ElementsAre("running servers"));
 }
 
+TEST(RackLoss, CountsAnUnmetTargetWithItsGrants) {
+  ClusterStatus status = make_status({1, 1, 1, 1}, 10 * kGiB, 100);
+  proto::PoolStatus& pool = status.pools.front();
+  pool.set_granted_bytes(30 * kGiB);
+  pool.set_granted_iops(300);
+  pool.set_min_copy_count(3);
+  pool.mutable_target()->set_capacity_bytes(40 * kTiB);
+  pool.mutable_target()->set_iops(2'000'000);
+  pool.mutable_target()->set_copies(5);
+  EXPECT_THAT(assess_rack_loss(status).shortfalls, IsEmpty());
+  pool.set_granted_bytes(300 * kGiB);
+  EXPECT_THAT(assess_rack_loss(status).shortfalls, ElementsAre("30 GiB of capacity"));
+}
+
 TEST(RackLoss, CountsOneCopyPerRack) {
   EXPECT_THAT(assess_rack_loss(make_status({4, 4, 4, 1}, 200 * kGiB, 1)).shortfalls,
               ElementsAre("110 GiB of capacity"));

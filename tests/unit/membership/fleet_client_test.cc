@@ -55,6 +55,20 @@ TEST_F(FleetClientTest, ListsServersAndRackThatJustWentSilent) {
   EXPECT_EQ(racks[1].advertised_iops(), 7 * servers[1].options.offer.advertised_iops());
 }
 
+TEST_F(FleetClientTest, SilentServersAreUnknownUntilTheGossipDeclaresThemDown) {
+  start_fleet(48, 6);
+  for (GossipServer* server : list_rack(0)) server->process.pause();
+  servers[1].process.pause();
+  auto racks = simulation.run_task(client.list_racks(), 2s).value();
+  EXPECT_EQ(racks[0].unknown_count(), 8);
+  EXPECT_EQ(racks[1].unknown_count(), 1);
+
+  simulation.advance_time(1min);
+  racks = simulation.run_task(client.list_racks(), 2s).value();
+  EXPECT_EQ(std::pair(racks[0].down_count(), racks[0].unknown_count()), std::pair(8U, 0U));
+  EXPECT_EQ(std::pair(racks[1].down_count(), racks[1].unknown_count()), std::pair(1U, 0U));
+}
+
 TEST_F(FleetClientTest, NewestIdentityOfNameWins) {
   start_fleet(9, 3);
   simulation.advance_time(1min);

@@ -39,9 +39,8 @@ class ModelReplicaHost final : public replication::ReplicaHost {
   }
 
   void set_volumes(PoolId /*pool_id*/, std::vector<VolumeId> /*volume_ids*/, VolumeId /*next_volume_id*/) override {}
-  void set_standby_capacity(uint64_t /*capacity_bytes*/) override {}
   void set_layout_recorder(replication::LayoutRecorder /*recorder*/) override {}
-  [[nodiscard]] replication::StandbySpace get_standby_space() const override { return {}; }
+  [[nodiscard]] market::StandbySpace get_standby_space() const override { return {}; }
   [[nodiscard]] replication::ScrubProgress get_scrub_progress() const override { return {}; }
 
   void set_fence_memory(std::unique_ptr<replication::FenceMemory> /*fences*/) override {}

@@ -83,7 +83,7 @@ class ModelStore final : public Store {
   [[nodiscard]] uint64_t get_used_bytes() const override { return 0; }
 
   // Only the production replica host calls the remaining methods.
-  [[nodiscard]] uint64_t get_used_bytes(GrantId) const override { std::abort(); }
+  [[nodiscard]] store::GrantUsage get_usage(GrantId) const override { std::abort(); }
   Task<Status> write_blocks(BlockWrite) override { std::abort(); }
   Task<Result<BlockData>> read_blocks(ObjectId, BlockRange) override { std::abort(); }
   Task<Result<ExtentList>> read_extents(ObjectId, BlockRange, VersionRange, size_t) override { std::abort(); }
@@ -94,8 +94,7 @@ class ModelStore final : public Store {
   Task<Result<ExtentList>> read_prior_extents(ObjectId, BlockRange, store::WriteFilter) override { std::abort(); }
   Task<Result<BlockData>> read_prior_blocks(ObjectId, BlockRange, store::WriteFilter) override { std::abort(); }
   Task<Result<Extent>> read_first_prior_extent(ObjectId, BlockRange, store::WriteFilter) override { std::abort(); }
-  void set_aborted_version_finder(store::AbortedVersionFinder) override {}
-  void release_versions(ObjectId, VersionRange) override { std::abort(); }
+  bool release_versions(ObjectId, VersionRange) override { std::abort(); }
   Task<Status> discard_blocks(ObjectId, Version) override { std::abort(); }
   [[nodiscard]] std::vector<GrantId> list_grants() const override { std::abort(); }
   [[nodiscard]] std::vector<VolumeId> list_volumes(GrantId) const override { std::abort(); }

@@ -178,11 +178,6 @@ double compute_replica_price(const proto::Bid& bid, const proto::Grant& grant, d
          kCongestionPrice * congestion + (iops > 1 ? kReservePrice : 0) + (capacity > 1 ? kBorrowingPrice : 0);
 }
 
-uint64_t get_growth_limit(const proto::Bid& bid) {
-  return std::min(get_capacity_limit(bid, false),
-                  std::max(get_capacity_limit(bid, true), bid.standby_bytes()) - bid.standby_bytes());
-}
-
 }  // namespace
 
 std::string_view describe_rejection(Rejection rejection) {
@@ -240,15 +235,17 @@ double get_iops_limit(const proto::Bid& bid) {
 }
 
 uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity) {
-  return bid.sellable_bytes() + (may_borrow_capacity ? bid.lendable_bytes() : 0);
+  const uint64_t limit_bytes = bid.sellable_bytes() + bid.lendable_bytes();
+  const uint64_t unoccupied_bytes = limit_bytes - std::min(limit_bytes, bid.standby_bytes());
+  return may_borrow_capacity ? unoccupied_bytes : std::min(unoccupied_bytes, bid.sellable_bytes());
 }
 
 bool has_capacity(const proto::Bid& bid, uint64_t byte_count) {
-  return bid.granted_bytes() + byte_count <= get_growth_limit(bid);
+  return bid.granted_bytes() + byte_count <= get_capacity_limit(bid, false);
 }
 
 uint64_t get_unsold_bytes(const proto::Bid& bid) {
-  return std::max(get_growth_limit(bid), bid.granted_bytes()) - bid.granted_bytes();
+  return std::max(get_capacity_limit(bid, false), bid.granted_bytes()) - bid.granted_bytes();
 }
 
 double get_repair_iops(const proto::Bid& bid) { return std::max(0.0, get_iops_limit(bid) - bid.granted_iops()); }
@@ -263,8 +260,7 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   if (bid.free_grant_count() <= 0) return Rejection::kGrantCount;
   if (bid.is_metadata_full() || (bid.is_metadata_scarce() && !is_repair)) return Rejection::kMetadata;
   if (grant.is_standby()) return Rejection::kNone;
-  if (is_repair ? bid.granted_bytes() + grant.capacity_bytes() > get_capacity_limit(bid, grant.may_borrow_capacity())
-                : !has_capacity(bid, grant.capacity_bytes())) {
+  if (bid.granted_bytes() + grant.capacity_bytes() > get_capacity_limit(bid, is_repair && grant.may_borrow_capacity())) {
     return Rejection::kCapacity;
   }
 

@@ -10,10 +10,12 @@
 
 namespace fedpool::market {
 
-// The fraction of the advertised capacity that is held back for standby writes and repair.
+// The fraction of the advertised capacity that is not sold. It has the two parts below, and the rest is for repairs.
 inline constexpr double kCapacityReserve = 0.02;
-// The part of it that no repair may borrow.
+// What stays free for standbys beside the data that they already store.
 inline constexpr double kStandbyReserve = 0.005;
+// Each replica grant includes this fraction of its capacity for retained blocks. That is two stripes of a large volume.
+inline constexpr double kUndoAllowance = 0.005;
 
 enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kMetadata, kCapacity, kIops, kLatency, kStaleBid };
 
@@ -28,9 +30,9 @@ void remove_grant(proto::Bid& bid, const proto::Grant& grant);
 
 // Returns the limit of the granted IOPS: the sellable ones, and a part of the reserve that only repairs may take.
 double get_iops_limit(const proto::Bid& bid);
-// Returns the limit of the granted capacity.
+// Returns the limit of the granted capacity. No grant takes the standby reserve or the space of standby data.
 uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity);
-// Whether growth can still get `byte_count`, for which it takes neither the reserve nor the space of standby data.
+// Whether growth can still get `byte_count`.
 bool has_capacity(const proto::Bid& bid, uint64_t byte_count);
 // Returns the highest `byte_count` for has_capacity(), or 0.
 uint64_t get_unsold_bytes(const proto::Bid& bid);

@@ -99,7 +99,6 @@ Task<Status> ExtentCopier::store_lost_block(MergedExtent extent) {
 
 Task<Status> ExtentCopier::copy_batch(const MergedExtents& batch) {
   if (batch.front().is_zero) co_return co_await store_batch(batch, {ExtentList(batch.begin(), batch.end())});
-  if (sources_.wait_for_space) co_await sources_.wait_for_space();
   co_await member_.get_context().sync_steps.admit_work(estimate_transfer_cpu_time(0));
   Status failure;
   for (const size_t index : rank_holders(get_common_holders(batch))) {

@@ -1,5 +1,6 @@
 #include "replication/member.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <xxhash.h>
@@ -274,19 +275,21 @@ bool Member::has_extents(VolumeId volume_id) const {
   return summary.digest != 0 && summary.version_bound > get_handed_off_version();
 }
 
-Task<Status> Member::write_blocks(store::BlockWrite write) {
+Task<Status> Member::write_blocks(store::BlockWrite write, bool has_reservation) {
   RunningWrite running{.number = ++write_count_};
   running_writes_.push_back(running);
   const VolumeId volume_id = write.object_id.volume_id;
   VolumeState& state = get_volume_state(volume_id);
   write.watermark = state.commit_state.get_watermark();
   write.is_only_copy = quorum_ && (quorum_->get_replicas().count() == 1 || quorum_->get_next_replicas().count() == 1);
+  const absl::Cleanup notify_completion = [this] { write_completed_.notify_all(); };
   if (write.blocks.end > state.recorded_block_count && context_.record_layout) {
     const Result<uint64_t> block_count = co_await context_.record_layout(get_config(), volume_id, write.blocks.end);
-    if (!block_count.ok()) write_completed_.notify_all();
     FEDPOOL_CO_RETURN_IF_ERROR(block_count.status());
     state.recorded_block_count = *block_count;
   }
+  market::SpaceBudget::Reservation reservation;
+  if (!has_reservation) FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.space.reserve_space(write, reservation));
   const Version version = write.version;
   Status status = co_await context_.store.write_blocks(std::move(write));
   if (state.commit_state.is_void(version)) {
@@ -295,7 +298,6 @@ Task<Status> Member::write_blocks(store::BlockWrite write) {
     void_versions_added_.notify_all();
   }
   if (is_deleted(volume_id)) wake_waiters();  // The blocks must be reclaimed.
-  write_completed_.notify_all();
   co_return status;
 }
 

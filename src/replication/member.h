@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/task_scope.h"
+#include "market/space_budget.h"
 #include "replication/commit_state.h"
 #include "replication/epoch.h"
 #include "replication/epoch_record.h"
@@ -13,7 +14,6 @@
 #include "replication/resumption_record.h"
 #include "replication/resumption_tokens.h"
 #include "replication/shaped_store.h"
-#include "replication/standby_space.h"
 #include "replication/suspect_blocks.h"
 #include "replication/turn_queue.h"
 #include "replication/volume_set.h"
@@ -33,7 +33,7 @@ struct MemberContext {
   store::MetadataStore& metadata;
   shaper::Shaper& shaper;
   Incarnation incarnation;
-  std::function<StandbySpace()> get_standby_space;
+  market::SpaceBudget space{store, metadata};
   std::function<void(PoolId, GrantId)> status_listener;
   HotBlockCache hot_blocks;
   LayoutRecorder record_layout;
@@ -172,7 +172,8 @@ class Member {
                                         Version first_skipped = kMaxVersion);
 
   // Requires a permit. The caller must not be cancelled while the member exists; see write_detached().
-  Task<Status> write_blocks(store::BlockWrite write);
+  // Reserves its space, unless the caller has.
+  Task<Status> write_blocks(store::BlockWrite write, bool has_reservation = false);
   // Runs `writes` concurrently and to completion, even if the caller is cancelled.
   Task<Status> write_detached(std::vector<store::BlockWrite> writes);
   // Returns once the writes that have started are complete.

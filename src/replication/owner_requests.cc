@@ -105,22 +105,20 @@ ReplyStatus to_reply_status(const Status& status) {
   }
 }
 
-bool has_standby_space(const Member& member, bool is_failover) {
-  const StandbySpace space = member.get_context().get_standby_space();
-  return is_failover ? space.admits_failover(member.is_voting_standby()) : space.admits_hedge();
+store::WritePriority get_write_priority(const RequestHeader& header) {
+  if ((header.probe_flags & RequestHeader::kRewrite) != 0) return store::WritePriority::kRecovery;
+  const bool is_oldest = header.watermark >= Version{header.version.epoch, header.version.sequence - 1};
+  return is_oldest ? store::WritePriority::kOldest : store::WritePriority::kPipelined;
 }
 
-// Such a write takes no further space. A new owner needs it to store the tail again.
-Task<bool> is_overwrite(const Member& member, const RequestHeader& header) {
-  const Result<ExtentList> extents = co_await member.read_stored_extents(header.volume_id, header.blocks);
-  uint64_t block_count = 0;
-  for (const Extent& extent : extents.value_or(ExtentList())) block_count += extent.is_zero ? 0 : extent.blocks.size();
-  co_return block_count == header.blocks.size();
+market::StandbyUse get_standby_use(const Member& member, const RequestHeader& header) {
+  if ((header.flags & RequestHeader::kFailover) == 0) return market::StandbyUse::kHedge;
+  return member.is_voting_standby() ? market::StandbyUse::kVote : market::StandbyUse::kFailover;
 }
 
 bool is_standby_nearly_full(const Member& member, const RequestHeader& header) {
   return (header.flags & RequestHeader::kFailover) != 0 && member.is_standby() &&
-         member.get_context().get_standby_space().is_nearly_full();
+         member.get_context().space.get_standby_space().is_nearly_full();
 }
 
 Task<ReplyStatus> serve_write(Member& member, Request& request) {
@@ -130,24 +128,26 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
       !FEDPOOL_PLANTED_BUG("count_copy_in_former_rack")) {
     co_return ReplyStatus::kUnavailable;
   }
-  if (member.is_standby()) {
-    if (member.is_former_member()) co_return ReplyStatus::kOverloaded;
-    const bool is_failover = (header.flags & RequestHeader::kFailover) != 0;
-    if (!request.data.empty() && !has_standby_space(member, is_failover)) {
-      if (!co_await is_overwrite(member, header)) co_return ReplyStatus::kOverloaded;
-    }
-    if ((header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
-  }
+  if (member.is_former_member()) co_return ReplyStatus::kOverloaded;
   store::BlockWrite write{member.get_object_id(header.volume_id), header.blocks, header.version,
-                          std::move(request.data), std::move(request.checksums)};
+                          std::move(request.data), std::move(request.checksums), header.watermark};
   write.is_reversible = true;
+  write.priority = get_write_priority(header);
+  // The reservation covers all pieces, so that a refused write leaves nothing behind.
+  market::SpaceBudget::Reservation reservation;
+  if (!(co_await member.get_context().space.reserve_space(write, reservation, get_standby_use(member, header))).ok()) {
+    // A rewrite that finds no space is deferred. Any other write is repeated under a later watermark.
+    const bool is_rewrite = write.priority == store::WritePriority::kRecovery;
+    co_return is_rewrite && !member.is_standby() ? ReplyStatus::kNoSpace : ReplyStatus::kOverloaded;
+  }
+  if (member.is_standby() && (header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
   bool may_be_stored = false;
   // The epoch is checked again under the permit, so that a fence waits only for the device and not for the queue.
   const auto write_piece = [&](BlockRange piece, shaper::Permit permit) -> Task<Status> {
     if (check_epoch(member, header) != ReplyStatus::kOk) co_return absl::CancelledError();
     store::BlockWrite slice = slice_write(write, piece);
     slice.handle_durable = [&] { permit.reset(); };
-    Status status = co_await member.write_blocks(std::move(slice));
+    Status status = co_await member.write_blocks(std::move(slice), /*has_reservation=*/true);
     // A write on a failing device may be found complete after the restart.
     may_be_stored |= !absl::IsResourceExhausted(status);
     co_return status;

@@ -7,9 +7,9 @@
 #include "base/ids.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "market/space_budget.h"
 #include "replication/fence_memory.h"
 #include "replication/layout.pb.h"
-#include "replication/standby_space.h"
 #include "store/extent.h"
 
 namespace fedpool::replication {
@@ -72,6 +72,7 @@ class ReplicaHost {
   virtual ~ReplicaHost() = default;
 
   // Call before the award is acknowledged, because gateways and peers may deliver the first config.
+  // `capacity_bytes` is 0 for a standby.
   virtual void add_replica(PoolId pool_id, GrantId grant_id, uint64_t capacity_bytes) = 0;
   // Stops serving the grant at once, and returns when its data is durably deleted. Free the grant in the ledger after.
   virtual Task<> remove_replica(GrantId grant_id) = 0;
@@ -79,12 +80,9 @@ class ReplicaHost {
   virtual void apply_config(const proto::ShardConfig& config) = 0;
   // Deletes, and refuses I/O to, each volume below `next_volume_id` that is not in `volume_ids`.
   virtual void set_volumes(PoolId pool_id, std::vector<VolumeId> volume_ids, VolumeId next_volume_id) = 0;
-  // Limits the data of all standbys together to the capacity that is not granted to replicas. They may exceed it
-  // by a bounded amount while much of the store is empty.
-  virtual void set_standby_capacity(uint64_t capacity_bytes) = 0;
 
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(GrantId grant_id) const = 0;
-  [[nodiscard]] virtual StandbySpace get_standby_space() const = 0;
+  [[nodiscard]] virtual market::StandbySpace get_standby_space() const = 0;
   [[nodiscard]] virtual ScrubProgress get_scrub_progress() const = 0;
   // `listener` runs when a status changes in a field other than a byte count. It must not call this object's mutators.
   virtual void set_status_listener(std::function<void(PoolId, GrantId)> listener) = 0;

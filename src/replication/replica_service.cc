@@ -51,12 +51,7 @@ Task<Result<typename Request::Response>> serve_relay_request(Member& member, Req
 class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
  public:
   explicit ReplicaService(MemberContext context) : context_(std::move(context)) {
-    context_.get_standby_space = [this] { return get_standby_space(); };
     context_.endpoint.set_frame_handler(this);
-    context_.store.set_aborted_version_finder([this](store::ObjectId object_id) {
-      const MemberPtr member = find_member(object_id.grant_id);
-      return member ? member->get_view(object_id.volume_id).find_last_skipped_version() : Version{};
-    });
     serve_method<proto::FenceRequest>(serve_relay_request<proto::FenceRequest, serve_fence>);
     serve_method<proto::TurnRequest>(serve_turn);
     serve_method<proto::SealRequest>(serve_seal);
@@ -70,18 +65,16 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     tasks_.spawn(check_standbys());
   }
 
-  ~ReplicaService() override {
-    context_.endpoint.set_frame_handler(nullptr);
-    context_.store.set_aborted_version_finder(nullptr);
-  }
+  ~ReplicaService() override { context_.endpoint.set_frame_handler(nullptr); }
 
-  void add_replica(PoolId pool_id, GrantId grant_id, uint64_t /*capacity_bytes*/) override {
+  void add_replica(PoolId pool_id, GrantId grant_id, uint64_t capacity_bytes) override {
+    context_.space.set_grant(grant_id, capacity_bytes);
     Entry& entry = entries_[grant_id];
     if (entry.member) return;
     entry.member = std::make_shared<Member>(context_, pool_id, grant_id);
     members_by_grant_[grant_id] = entry.member;
     entry.tasks.spawn(run_resumption(*entry.member));
-    entry.tasks.spawn(run_replica_sync(*entry.member, backfill_mutex_));
+    entry.tasks.spawn(run_replica_sync(*entry.member));
     entry.tasks.spawn(run_space_reclaim(*entry.member));
     entry.tasks.spawn(run_corruption_repair(*entry.member));
     PoolEntry& pool = pools_[pool_id];
@@ -108,6 +101,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     co_await member->wait_for_writes();
     for (const VolumeId volume_id : member->list_stored_volumes()) co_await member->delete_volume(volume_id);
     (co_await member->get_suspect_blocks().delete_blocks()).IgnoreError();
+    context_.space.remove_grant(grant_id);
   }
 
   void apply_config(const proto::ShardConfig& config) override {
@@ -126,8 +120,6 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     volumes = std::make_shared<VolumeSet>(std::move(volume_ids), next_volume_id);
     for (const MemberPtr& member : pool->second.members) member->set_volumes(volumes);
   }
-
-  void set_standby_capacity(uint64_t capacity_bytes) override { standby_capacity_bytes_ = capacity_bytes; }
 
   [[nodiscard]] std::optional<ReplicaStatus> get_status(GrantId grant_id) const override {
     const MemberPtr member = find_member(grant_id);
@@ -195,18 +187,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   void handle_link_close(const rpc::LinkPtr& /*link*/) override {}
 
-  [[nodiscard]] StandbySpace get_standby_space() const override {
-    StandbySpace space{.store_capacity_bytes = context_.store.get_capacity_bytes(),
-                       .store_used_bytes = context_.store.get_used_bytes(),
-                       .ungranted_bytes = standby_capacity_bytes_};
-    for (const auto& [grant_id, entry] : entries_) {
-      if (!entry.member->uses_standby_space()) continue;
-      const uint64_t used_bytes = context_.store.get_used_bytes(grant_id);
-      space.standby_bytes += used_bytes;
-      if (entry.member->is_voting_standby()) space.voter_bytes += used_bytes;
-    }
-    return space;
-  }
+  [[nodiscard]] market::StandbySpace get_standby_space() const override { return context_.space.get_standby_space(); }
 
   Task<> check_standbys() {
     while (true) {
@@ -216,8 +197,6 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   }
 
   MemberContext context_;
-  Mutex backfill_mutex_{context_.runtime};
-  uint64_t standby_capacity_bytes_ = UINT64_MAX;
   std::map<GrantId, Entry> entries_;
   std::map<PoolId, PoolEntry> pools_;
   // An index of entries_ with fewer cache misses per frame. Never iterated, because its order differs between runs.

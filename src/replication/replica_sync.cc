@@ -28,14 +28,8 @@ struct VerificationProgress {
 // One attempt to merge the reachable members.
 class SyncPass {
  public:
-  SyncPass(Member& member, Mutex& backfill_mutex)
-      : member_(member),
-        runtime_(member.get_context().runtime),
-        sources_{member.get_quorum(), member.get_index()},
-        backfill_mutex_(backfill_mutex) {
-    if (has_learners(member.get_config()) && !sources_.quorum->get_replicas()[sources_.own_index]) {
-      sources_.wait_for_space = [this] { return wait_for_space(); };
-    }
+  explicit SyncPass(Member& member)
+      : member_(member), runtime_(member.get_context().runtime), sources_{member.get_quorum(), member.get_index()} {
     sources_.current[sources_.own_index] = member.is_current();
     if (member.is_unverified()) sources_.mark_unverified(sources_.own_index);
   }
@@ -71,13 +65,6 @@ class SyncPass {
   [[nodiscard]] Status make_quorum_error() const {
     return absl::UnavailableError(fmt::format("too few sources: {} reachable, {} current", sources_.members.count(),
                                               (sources_.members & sources_.current).count()));
-  }
-
-  // Returns at once, or when this pass is the server's only backfill. It remains so until it ends or fails.
-  Task<> wait_for_space() {
-    if (backfill_lock_ || !member_.get_context().get_standby_space().needs_serial_backfills()) co_return;
-    const auto batch_lock = co_await batch_mutex_.lock();
-    if (!backfill_lock_) backfill_lock_ = co_await backfill_mutex_.lock();
   }
 
   // Equal digests say nothing about corruption, and in a move without a new replica no copy reads the blocks.
@@ -152,19 +139,15 @@ class SyncPass {
   Member& member_;
   Runtime& runtime_;
   SyncSources sources_;
-  Mutex& backfill_mutex_;
-  Mutex::Guard backfill_lock_;
-  Mutex batch_mutex_{runtime_};  // Only one of the concurrent batches queues for backfill_mutex_.
   bool has_new_token_ = false;
   std::map<VolumeId, uint64_t> end_blocks_;
 };
 
-Task<> sync_under_config(Member& member, uint64_t config_number, VerificationProgress& progress,
-                         Mutex& backfill_mutex) {
+Task<> sync_under_config(Member& member, uint64_t config_number, VerificationProgress& progress) {
   Runtime& runtime = member.get_context().runtime;
   if (is_comparing(member.get_config()) && !member.is_unverified()) co_await sleep_for(runtime, kComparisonTimeout);
   for (Duration delay = kMinRetryDelay; member.has_config(config_number); delay = std::min(2 * delay, kMaxRetryDelay)) {
-    const Status status = co_await SyncPass(member, backfill_mutex).run_pass(progress);
+    const Status status = co_await SyncPass(member).run_pass(progress);
     log_debug("sync of shard_index={} grant_id={:016x} under config_number={}: {}", member.get_config().shard_index(),
               to_number(member.get_grant_id()), config_number, status.ToString());
     if (status.ok()) co_return;
@@ -174,7 +157,7 @@ Task<> sync_under_config(Member& member, uint64_t config_number, VerificationPro
 
 }  // namespace
 
-Task<> run_replica_sync(Member& member, Mutex& backfill_mutex) {
+Task<> run_replica_sync(Member& member) {
   VerificationProgress progress;
   while (true) {
     const std::shared_ptr<const ShardQuorum> quorum = member.get_quorum();
@@ -183,7 +166,7 @@ Task<> run_replica_sync(Member& member, Mutex& backfill_mutex) {
     if (member.is_active()) sync.spawn(run_hidden_block_check(member));
     if (member.is_active() && !member.is_standby() && !member.is_read_only() &&
         (is_sync_pending(quorum->get_config()) || member.is_unverified())) {
-      sync.spawn(sync_under_config(member, quorum->get_config().number(), progress, backfill_mutex));
+      sync.spawn(sync_under_config(member, quorum->get_config().number(), progress));
     }
     while (member.get_quorum() == quorum) co_await member.get_change_condition().wait();
   }

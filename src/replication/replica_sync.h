@@ -6,7 +6,7 @@
 namespace fedpool::replication {
 
 // Synchronizes a replica with the other members under each new config. Backfill, catch-up, the merge after a restart
-// and the hand-off from a standby are all this. The members of a server share `backfill_mutex`. Never returns.
-Task<> run_replica_sync(Member& member, Mutex& backfill_mutex);
+// and the hand-off from a standby are all this. Never returns.
+Task<> run_replica_sync(Member& member);
 
 }  // namespace fedpool::replication

@@ -78,6 +78,7 @@ Task<Status> ShapedStore::run_with_permit(shaper::IoClass io_class, bool is_writ
 store::BlockWrite slice_write(const store::BlockWrite& write, BlockRange blocks) {
   store::BlockWrite slice{write.object_id, blocks, write.version, {}, {}, write.watermark, write.is_repair};
   slice.is_reversible = write.is_reversible;
+  slice.priority = write.priority;
   if (!write.data.empty()) {
     slice.data = slice_blocks(write.data, write.blocks.begin, blocks);
     const auto* first_checksum = write.checksums.begin() + (blocks.begin - write.blocks.begin);

@@ -53,9 +53,7 @@ Task<bool> discard_replicated_writes(Member& member, std::shared_ptr<const Shard
   co_return (co_await discard_standby_blocks(member, volume_id, versions.through)).ok();
 }
 
-bool needs_hand_off(const Member& member) {
-  return member.get_context().get_standby_space().needs_hand_off(member.is_voting_standby());
-}
+bool needs_hand_off(const Member& member) { return member.get_context().space.get_standby_space().needs_hand_off(); }
 
 // The standby is then one of the copies that a write needs.
 bool do_replicas_share_rack(const ShardQuorum& quorum) {

@@ -1,10 +1,8 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <memory>
 
-#include "base/task.h"
 #include "replication/quorum.h"
 
 namespace fedpool::replication {
@@ -17,7 +15,6 @@ struct SyncSources {
   MemberSet current;                                  // Includes own_index if the replica is current.
   std::array<uint32_t, kMaxMembers> fetch_weights{};  // See proto::StartSyncRequest.
   MemberSet unverified;                               // See Member::is_unverified().
-  std::function<Task<>()> wait_for_space;             // Precedes each fetch of blocks, unless it is null.
 
   // Replaces `quorum` with one that records a reboot of that member. Its config must not be sent to any peer.
   void mark_unverified(size_t member_index);

@@ -73,12 +73,9 @@ std::vector<VersionedRange> VolumeView::list_uncommitted_writes(BlockRange block
   return writes;
 }
 
-Version VolumeView::find_last_skipped_version(BlockRange blocks) const {
-  if (!may_skip_writes(*this)) return {};
-  const std::vector<VersionedRange> writes = list_uncommitted_writes(blocks);
-  const auto last =
-      std::find_if(writes.rbegin(), writes.rend(), [&](VersionedRange write) { return skips_any_block(write); });
-  return last == writes.rend() ? Version{} : last->version;
+bool VolumeView::has_skipped_write(BlockRange blocks) const {
+  return may_skip_writes(*this) && std::ranges::any_of(list_uncommitted_writes(blocks),
+                                                       [&](VersionedRange write) { return skips_any_block(write); });
 }
 
 bool VolumeView::skips_any_block(VersionedRange write) const {

@@ -20,10 +20,7 @@ struct VolumeView {
   // Returns the reversible writes in `blocks` that are not known to be committed, sorted by version.
   [[nodiscard]] std::vector<VersionedRange> list_uncommitted_writes(BlockRange blocks = kAllBlocks) const;
   // Returns zero if the view skips none of those.
-  [[nodiscard]] Version find_last_skipped_version(BlockRange blocks = kAllBlocks) const;
-  [[nodiscard]] bool has_skipped_write(BlockRange blocks = kAllBlocks) const {
-    return find_last_skipped_version(blocks) != Version{};
-  }
+  [[nodiscard]] bool has_skipped_write(BlockRange blocks = kAllBlocks) const;
   // Whether the view omits a block of `write`, if that is reversible.
   [[nodiscard]] bool skips_any_block(VersionedRange write) const;
   [[nodiscard]] store::WriteFilter make_filter() const;

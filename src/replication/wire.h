@@ -50,6 +50,7 @@ struct RequestHeader {
   static constexpr uint16_t kIdle = 1;  // No write follows soon, so the member should release the committed ones.
   static constexpr uint16_t kStoredVersions = 2;  // The reply includes the aborted writes.
   static constexpr uint16_t kPriorVersions = 4;   // Also in a read: the reply skips the writes from `version` on.
+  static constexpr uint16_t kRewrite = 16;  // In a write: it stores an uncommitted or void version again.
 
   FrameType type{};
   uint8_t flags = 0;

@@ -270,7 +270,6 @@ class StorageServer final : public Server {
     const proto::ServerOffer offer = make_offer();
     membership_->publish_offer(offer);
     const uint64_t capacity_bytes = offer.advertised_capacity_bytes();
-    replica_host_->set_standby_capacity(capacity_bytes - std::min(capacity_bytes, offer.granted_capacity_bytes()));
     agent_->check_device(static_cast<double>(store_->get_used_bytes()) / static_cast<double>(capacity_bytes));
     offer_timer_.start_at(runtime_.get_next_tick(kOfferInterval));
   }

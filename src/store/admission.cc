@@ -24,19 +24,34 @@ uint64_t bound_undo_bytes(const WriteRecord& write, bool may_have_undo_log) {
   return byte_count;
 }
 
+// Returns by how much a write with data raises the sum of the used and the retained blocks, at most.
+uint64_t count_occupied_blocks(const WriteRecord& write, const UndoLog& undo_log) {
+  uint64_t block_count = write.blocks.size();
+  for (const StoredExtent& extent : write.previous) {
+    const bool frees_blocks = write.replaces(extent.version)
+                                  ? extent.has_data() && !write.is_reversible
+                                  : (extent.version == write.version && write.is_reversible) ||
+                                        !undo_log.has_replacement(extent.version, extent.blocks);
+    if (frees_blocks) block_count -= extent.blocks.size();
+  }
+  return block_count;
+}
+
 uint64_t get_lendable_bytes(const Geometry& geometry) { return geometry.index_capacity_bytes / 2; }
 
 // A change that can remove extents may use a reserve, so that a full index can shrink. Any other leaves room for the
-// essential changes of the metadata map.
+// essential changes of the metadata map. `headroom_bytes` must stay free.
 Result<Growth> admit_index_growth(Growth growth, bool removes_extents, const StoreState& state, const Growth& pending,
-                                  const Geometry& geometry) {
+                                  const Geometry& geometry, uint64_t headroom_bytes = 0) {
   const uint64_t metadata_bytes = state.metadata.get_encoded_bytes() + pending.metadata_bytes +
                                   (removes_extents ? 0 : geometry.metadata_capacity_bytes / 8);
   const uint64_t lent_bytes = std::min(metadata_bytes - std::min(metadata_bytes, geometry.metadata_capacity_bytes),
                                        get_lendable_bytes(geometry));
   const uint64_t capacity_bytes =
       geometry.index_capacity_bytes - lent_bytes + (removes_extents ? kIndexReserveBytes : 0);
-  if (state.index.get_encoded_bytes() + pending.index_bytes + growth.index_bytes <= capacity_bytes) return growth;
+  if (state.index.get_encoded_bytes() + pending.index_bytes + growth.index_bytes + headroom_bytes <= capacity_bytes) {
+    return growth;
+  }
   return absl::OutOfRangeError(fmt::format("the block index is full: used_bytes={} capacity_bytes={}",
                                            state.index.get_encoded_bytes(), capacity_bytes));
 }
@@ -50,16 +65,27 @@ Result<Growth> admit_write(const WriteRecord& write, const StoreState& state, co
         fmt::format("the device is full: used_bytes={} plus new_bytes={} exceeds capacity_bytes={}",
                     to_byte_count(used_blocks), to_byte_count(new_blocks), to_byte_count(geometry.capacity_blocks)));
   }
+  const uint64_t retained_blocks = state.index.get_retained_block_count();
+  const uint64_t occupied_blocks = 
+      write.has_data() ? count_occupied_blocks(write, state.index.get_object(write.object_id).undo_log) : 0;
+  if (occupied_blocks > 0 &&
+      used_blocks + retained_blocks + occupied_blocks > geometry.capacity_blocks + kUndoSpareBlocks) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the undo space is full: used_bytes={} plus retained_bytes={} leaves no room for new_bytes={}",
+                    to_byte_count(used_blocks), to_byte_count(retained_blocks), to_byte_count(occupied_blocks)));
+  }
   // A long write lies within one leaf. It adds an extent in each gap between higher versions, and may split one more.
   const uint64_t extent_count =
       write.blocks.size() <= kMaxTransferBlocks ? write.blocks.size() + 1 : write.previous.size() + 2;
   const bool may_have_undo_log = state.index.get_undo_bytes() > 0 || pending.index_bytes > 0;
+  const uint64_t undo_bytes = bound_undo_bytes(write, may_have_undo_log);
   const Growth growth{.data_blocks = write.checksums.size(),
-                      .index_bytes = bound_index_bytes(extent_count, write.checksums.size()) +
-                                     bound_undo_bytes(write, may_have_undo_log)};
+                      .index_bytes = bound_index_bytes(extent_count, write.checksums.size()) + undo_bytes};
+  const uint64_t headroom_bytes =
+      (static_cast<uint64_t>(write.priority) - 1) * (state.index.get_undo_bytes() + undo_bytes);
   return admit_index_growth(
       growth, write.blocks.size() > kMaxTransferBlocks || (!write.has_data() && write.previous.size() > 1), state,
-      pending, geometry);
+      pending, geometry, headroom_bytes);
 }
 
 Result<Growth> admit_metadata(const JournalRecord& record, const StoreState& state, const Growth& pending,

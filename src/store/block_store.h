@@ -30,6 +30,17 @@ inline constexpr uint64_t kMaxTransferBlocks = 256;
 // Replicas compare the digests of ranges that are aligned to this.
 inline constexpr uint64_t kDigestRegionBlocks = 1024;
 
+// Retained blocks may exceed the capacity of a store by this much, so that a full one accepts reversible writes.
+inline constexpr uint64_t kUndoSpareBlocks = 32;
+
+// The value is how many times the uncommitted writes must fit the undo space after a write of that priority. The lower
+// priorities thus leave room for the higher ones, on which the release of that space depends.
+enum class WritePriority : uint8_t {
+  kRecovery = 1,   // A rewrite of an uncommitted block, or a copy from a peer.
+  kOldest = 2,     // The write just above the watermark.
+  kPipelined = 4,  // Any other write of a tenant.
+};
+
 struct BlockWrite {
   ObjectId object_id;
   BlockRange blocks;
@@ -43,6 +54,7 @@ struct BlockWrite {
   // Until `version` is released, the store retains the lower versions of the blocks, also those that it receives later.
   // A write of the same version without this flag makes its blocks irreversible. Excludes `is_repair`.
   bool is_reversible = false;
+  WritePriority priority = WritePriority::kRecovery;
   // Called, unless it is null, when only the wait of `is_only_copy` remains.
   std::function<void()> handle_durable;
 };
@@ -56,8 +68,6 @@ enum class WriteVisibility : uint8_t {
   kAborted,  // The same, but if the write is irreversible, the block's present version counts.
 };
 using WriteFilter = std::function<WriteVisibility(Version version, uint64_t block_index)>;
-// Returns the highest version of an object that is known to be aborted, or zero.
-using AbortedVersionFinder = std::function<Version(ObjectId)>;
 
 struct BlockData {
   ExtentList extents;        // The written parts of the range.
@@ -73,6 +83,16 @@ struct ObjectSummary {
   uint64_t data_bytes = 0;
 };
 
+// The blocks of all objects of one grant.
+struct GrantUsage {
+  uint64_t data_bytes = 0;
+  uint64_t retained_bytes = 0;  // Of the versions below reversible writes. Not part of data_bytes.
+  // The size of the reversible writes, except long writes of zeros. Storing them again retains at most this much.
+  uint64_t uncommitted_bytes = 0;
+
+  bool operator==(const GrantUsage&) const = default;
+};
+
 // Versioned, checksummed blocks on one device. Queries see a write from the time it is durable, and not before.
 // A cancelled operation may still take effect.
 class BlockStore {
@@ -81,7 +101,8 @@ class BlockStore {
 
   // Stores each block whose present version is lower, and returns once every block of the range durably has at least
   // write.version. Concurrent writes may overlap. A crash leaves each block wholly old or wholly new.
-  // Fails with kResourceExhausted if the device is full; zero writes and overwrites succeed on a full device.
+  // Fails with kResourceExhausted if the device or its index is full, or if a reversible write cannot retain what it
+  // replaces. Zero writes and irreversible overwrites succeed on a full device.
   // That code means that no block has changed. An index that fills up during a long write of zeros gives kAborted.
   virtual Task<Status> write_blocks(BlockWrite write) = 0;
   // Returns versions and the matching data, as of one instant during the call. Fails with kDataLoss on a bad checksum.
@@ -111,10 +132,8 @@ class BlockStore {
   // have any length, but `filter` must be the same for all of them.
   virtual Task<Result<Extent>> read_first_prior_extent(ObjectId object_id, BlockRange blocks, WriteFilter filter) = 0;
   // Makes `versions` irreversible with a later commit, which frees what they have replaced. A discard releases its
-  // versions too. Retained blocks do not count as used: a store without other space releases them.
-  virtual void release_versions(ObjectId object_id, VersionRange versions) = 0;
-  // Such a store releases the versions up to the result of `finder` last. `finder` may be null.
-  virtual void set_aborted_version_finder(AbortedVersionFinder finder) = 0;
+  // versions too. No shortage releases any. Returns whether a release of any object awaits the next commit.
+  virtual bool release_versions(ObjectId object_id, VersionRange versions) = 0;
 
   // Returns the blocks with a version of at most `through` to the never-written state; kMaxVersion deletes the object.
   // Is ordered after the writes that started earlier. Durable on return; succeeds on a full device.
@@ -128,8 +147,10 @@ class BlockStore {
 
   // Returns how many bytes of block data the store can hold at any fragmentation.
   [[nodiscard]] virtual uint64_t get_capacity_bytes() const = 0;
+  // Both exclude the retained blocks.
   [[nodiscard]] virtual uint64_t get_used_bytes() const = 0;
-  [[nodiscard]] virtual uint64_t get_used_bytes(GrantId grant_id) const = 0;
+  [[nodiscard]] uint64_t get_used_bytes(GrantId grant_id) const { return get_usage(grant_id).data_bytes; }
+  [[nodiscard]] virtual GrantUsage get_usage(GrantId grant_id) const = 0;
 };
 
 }  // namespace fedpool::store

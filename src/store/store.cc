@@ -52,6 +52,7 @@ class DeviceStore final : public Store {
     if (Status status = validate_write(write); !status.ok()) return return_status(std::move(status));
     WriteRecord record{write.object_id, write.blocks, write.version, write.watermark, write.is_repair};
     record.is_reversible = write.is_reversible && !write.is_repair;
+    record.priority = write.priority;
     for (size_t index = 0; index < write.data.size() / kBlockBytes; ++index) {
       const ByteSpan block = ByteSpan(write.data).subspan(to_byte_count(index), kBlockBytes);
       record.checksums.push_back(keyed_checksum_.compute_checksum(block, write.checksums[index]));
@@ -83,12 +84,8 @@ class DeviceStore final : public Store {
     return index_reader_.read_first_prior_extent({object_id, blocks}, std::move(filter));
   }
 
-  void set_aborted_version_finder(AbortedVersionFinder finder) override {
-    pipeline_.set_aborted_version_finder(std::move(finder));
-  }
-
-  void release_versions(ObjectId object_id, VersionRange versions) override {
-    pipeline_.defer_release({object_id, versions});
+  bool release_versions(ObjectId object_id, VersionRange versions) override {
+    return pipeline_.defer_release({object_id, versions});
   }
 
   Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) override {
@@ -138,9 +135,7 @@ class DeviceStore final : public Store {
   [[nodiscard]] uint64_t get_capacity_bytes() const override { return to_byte_count(geometry_.capacity_blocks); }
   [[nodiscard]] uint64_t get_used_bytes() const override { return to_byte_count(state_->index.get_data_block_count()); }
 
-  [[nodiscard]] uint64_t get_used_bytes(GrantId grant_id) const override {
-    return to_byte_count(state_->index.get_data_block_count(grant_id));
-  }
+  [[nodiscard]] GrantUsage get_usage(GrantId grant_id) const override { return state_->index.get_usage(grant_id); }
 
   Task<Status> commit_metadata_for(MetadataUse use, std::vector<MetadataChange> changes) override {
     return pipeline_.submit_change(MetadataRecord{std::move(changes), use});

@@ -35,6 +35,7 @@ QuorumWrite::~QuorumWrite() {
 
 Task<Status> QuorumWrite::replicate(Goal goal) {
   HedgeTimer timer(ownership_->get_runtime(), ownership_->get_hedge_policy(), route_, options_);
+  if (goal == Goal::kReadable) requests_.get_header().probe_flags |= replication::RequestHeader::kRewrite;
   while (!route_.is_write_quorum(requests_.get_succeeded())) {
     if (ownership_->has_ended()) co_return make_epoch_ended_error();
     const bool is_delay_known = goal == Goal::kReadable && ownership_->has_delayed_rewrite();

@@ -87,7 +87,7 @@ market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_
 void MemberAgent::check_device(double used_fraction) {
   const bool is_slow = context_.shaper.get_device_health().is_slow;
   if (std::exchange(is_device_slow_, is_slow) != is_slow) schedule_reports();
-  const bool lacks_granted_space = context_.replica_host.get_standby_space().blocks_granted_writes();
+  const bool lacks_granted_space = context_.replica_host.get_standby_space().blocks_granted_writes;
   if (std::exchange(context_.lacks_granted_space, lacks_granted_space) != lacks_granted_space) schedule_reports();
   if (context_.removal_count < context_.server.membership.get_removal_count() && config_confirmation_.is_empty())
     config_confirmation_.spawn(confirm_configs_after_removal());
@@ -236,7 +236,7 @@ Task<Result<uint64_t>> MemberAgent::record_layout(proto::ShardConfig config, Vol
 
 void MemberAgent::admit_grant(const proto::Grant& grant) {
   const PoolId pool_id{grant.pool_id()};
-  context_.replica_host.add_replica(pool_id, GrantId{grant.grant_id()}, grant.capacity_bytes());
+  context_.replica_host.add_replica(pool_id, GrantId{grant.grant_id()}, grant.is_standby() ? 0 : grant.capacity_bytes());
   pools_.try_emplace(pool_id, context_, pool_id).first->second.add_grant(GrantId{grant.grant_id()});
 }
 
@@ -288,7 +288,8 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
   }
   if (get_disk_condition() == proto::DISK_CONDITION_CLONED) bid.set_is_closed(true);
   bid.set_backfill_bytes(backfill_bytes);
-  bid.set_standby_bytes(context_.replica_host.get_standby_space().standby_bytes);
+  const market::StandbySpace space = context_.replica_host.get_standby_space();
+  bid.set_standby_bytes(space.standby_bytes + space.shared_undo_bytes);
   bid.set_shiftable_iops(shiftable_iops);
   bid.set_overhead_iops(overhead_.get_peak_iops());
   proto::Resources& provisional = *bid.mutable_provisional() = {};

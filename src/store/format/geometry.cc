@@ -23,6 +23,10 @@ void add_index_pages(uint64_t device_blocks, Geometry& geometry) {
 
 }  // namespace
 
+uint32_t Geometry::get_spare_blocks() const {
+  return data.block_count - capacity_blocks - kUndoSpareBlocks - kMinPageBlocks;
+}
+
 Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
   const uint64_t device_blocks = device_bytes / kBlockBytes;
   Geometry geometry;

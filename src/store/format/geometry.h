@@ -70,7 +70,8 @@ struct Geometry {
   uint64_t metadata_capacity_bytes = 0;
 
   [[nodiscard]] bool is_legacy() const { return index_pages.block_count == 0; }
-  [[nodiscard]] uint32_t get_spare_blocks() const { return data.block_count - capacity_blocks - kMinPageBlocks; }
+  // Returns how many blocks stay free beside the capacity and the retained blocks.
+  [[nodiscard]] uint32_t get_spare_blocks() const;
   [[nodiscard]] uint32_t get_page_count() const { return journal.block_count / page_copy_count; }
   [[nodiscard]] BlockAddress get_page_address(uint64_t page_number) const {
     return journal.address + page_number % get_page_count() * page_copy_count;

@@ -26,6 +26,7 @@ struct WriteRecord {
   StoredExtentList previous;  // What `blocks` held before, without checksums.
   bool is_reversible = false;
   BlockChecksums previous_checksums;  // Of the data blocks in `previous`, if the write is reversible.
+  WritePriority priority = WritePriority::kRecovery;  // Not part of the encoding.
 
   [[nodiscard]] bool has_data() const { return !checksums.empty(); }
   [[nodiscard]] bool replaces(Version other) const { return is_repair ? other <= version : other < version; }

@@ -25,6 +25,12 @@ uint64_t bound_record_bytes(const UndoRecord& record) {
   return std::max(UndoRecord::kMaxEncodedBytes, kEncodedObjectBytes) + record.extents.get_size_bytes();
 }
 
+// See GrantUsage::uncommitted_bytes.
+int64_t count_uncommitted_blocks(const UndoRecord& record) {
+  const bool is_short_write = record.kind == UndoRecord::Kind::kReplaced && record.blocks.size() <= kMaxTransferBlocks;
+  return is_short_write ? static_cast<int64_t>(record.blocks.size()) : 0;
+}
+
 // Whether a flush shrinks the resident index, however few recent bytes the leaf has: it must not split the page.
 bool is_small_flush_useful(const Leaf& leaf) {
   if (leaf.page) return leaf.recent.get_size_bytes() > 0 && leaf.page->get_location().get_page_bytes() < kBlockBytes;
@@ -140,7 +146,7 @@ void BlockIndex::apply_effect(ObjectId object_id, Object& object, const RecordEf
     });
   }
   for (const uint64_t begin : large_leaf_begins) maybe_split_leaf(object_id, object, begin);
-  add_data_blocks(object_id, static_cast<int64_t>(object.leaves.get_summary().data_block_count - old_block_count));
+  add_blocks(object_id, static_cast<int64_t>(object.leaves.get_summary().data_block_count - old_block_count));
   object.watermark = std::max(object.watermark, watermark);
   update_cache_capacity();
 }
@@ -173,7 +179,7 @@ bool BlockIndex::apply_record(const WriteRecord& record, std::vector<BlockRun>& 
   const RecordEffect effect = compute_effect(record);
   Object& object = edit_object(record.object_id);
   if (record.is_reversible) {
-    for (UndoRecord& undo_record : make_undo_records(record)) add_undo_entry(object, {std::move(undo_record)});
+    for (UndoRecord& undo_record : make_undo_records(record)) add_undo_entry(record.object_id, object, {std::move(undo_record)});
   } else {
     for (const StoredExtent& extent : effect.removed) free_run(extent.get_run(), freed_runs);
   }
@@ -182,11 +188,12 @@ bool BlockIndex::apply_record(const WriteRecord& record, std::vector<BlockRun>& 
   for (const StoredExtent& extent : effect.superseded) {
     if (!retain_late_extent(object, record, extent) && extent.has_data()) freed_runs.push_back(extent.get_run());
   }
-  release_versions(object, get_committed_versions(record.watermark), freed_runs);
+  release_versions(record.object_id, object, get_committed_versions(record.watermark), freed_runs);
   return true;
 }
 
-UndoEntry& BlockIndex::add_undo_entry(Object& object, UndoEntry entry) {
+UndoEntry& BlockIndex::add_undo_entry(ObjectId object_id, Object& object, UndoEntry entry) {
+  add_blocks(object_id, 0, static_cast<int64_t>(entry.count_data_blocks()), count_uncommitted_blocks(entry));
   undo_bytes_ += bound_record_bytes(entry);
   return object.undo_log.add_entry(std::move(entry));
 }
@@ -201,14 +208,15 @@ bool BlockIndex::retain_late_extent(Object& object, const WriteRecord& record, c
   }
   use_run(extent.get_run());
   const auto kind = is_irreversible ? UndoRecord::Kind::kLateIrreversible : UndoRecord::Kind::kLateReversible;
-  add_undo_entry(object, {{version, extent.blocks, kind, ExtentBuffer({&extent, 1})}});
+  add_undo_entry(record.object_id, object, {{version, extent.blocks, kind, ExtentBuffer({&extent, 1})}});
   return true;
 }
 
-void BlockIndex::release_versions(Object& object, VersionRange versions, std::vector<BlockRun>& freed_runs) {
+void BlockIndex::release_versions(ObjectId object_id, Object& object, VersionRange versions, std::vector<BlockRun>& freed_runs) {
   const std::span<const UndoEntry> entries = object.undo_log.get_entries(versions);
   if (entries.empty()) return;
   for (const UndoEntry& entry : entries) {
+    add_blocks(object_id, 0, -static_cast<int64_t>(entry.count_data_blocks()), -count_uncommitted_blocks(entry));
     undo_bytes_ -= bound_record_bytes(entry);
     entry.extents.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
       free_run(extent.get_run(), freed_runs);
@@ -220,7 +228,9 @@ void BlockIndex::release_versions(Object& object, VersionRange versions, std::ve
 }
 
 bool BlockIndex::apply_record(const ReleaseRecord& record, std::vector<BlockRun>& freed_runs) {
-  if (objects_.contains(record.object_id)) release_versions(edit_object(record.object_id), record.versions, freed_runs);
+  if (objects_.contains(record.object_id)) {
+ release_versions(record.object_id, edit_object(record.object_id), record.versions, freed_runs);
+}
   return true;
 }
 
@@ -231,16 +241,20 @@ bool BlockIndex::apply_record(const DiscardRecord& record, std::vector<BlockRun>
   return true;
 }
 
-uint64_t BlockIndex::get_data_block_count(GrantId grant_id) const {
-  const auto position = data_blocks_by_grant_.find(grant_id);
-  return position == data_blocks_by_grant_.end() ? 0 : position->second;
+GrantUsage BlockIndex::get_usage(GrantId grant_id) const {
+  const auto position = usage_by_grant_.find(grant_id);
+  return position == usage_by_grant_.end() ? GrantUsage{} : position->second;
 }
 
-void BlockIndex::add_data_blocks(ObjectId object_id, int64_t block_count) {
-  if (block_count == 0) return;
-  data_block_count_ += block_count;
-  const uint64_t grant_block_count = data_blocks_by_grant_[object_id.grant_id] += block_count;
-  if (grant_block_count == 0) data_blocks_by_grant_.erase(object_id.grant_id);
+void BlockIndex::add_blocks(ObjectId object_id, int64_t data_count, int64_t retained_count, int64_t uncommitted_count) {
+  if (data_count == 0 && retained_count == 0 && uncommitted_count == 0) return;
+  data_block_count_ += data_count;
+  retained_block_count_ += retained_count;
+  GrantUsage& usage = usage_by_grant_[object_id.grant_id];
+  usage.data_bytes += to_byte_count(data_count);
+  usage.retained_bytes += to_byte_count(retained_count);
+  usage.uncommitted_bytes += to_byte_count(uncommitted_count);
+  if (usage == GrantUsage{}) usage_by_grant_.erase(object_id.grant_id);
 }
 
 void BlockIndex::add_garbage(std::shared_ptr<Object> garbage) {
@@ -263,8 +277,8 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
   Object& object = edit_object(record.object_id);
   const uint64_t old_block_count = object.leaves.get_summary().data_block_count;
   if (record.deletes_object) {
-    release_versions(object, {}, freed_runs);
-    add_data_blocks(record.object_id, -static_cast<int64_t>(old_block_count));
+    release_versions(record.object_id, object, {}, freed_runs);
+    add_blocks(record.object_id, -static_cast<int64_t>(old_block_count));
     add_garbage(std::move(objects_.extract(record.object_id).mapped()));
     return true;
   }
@@ -272,14 +286,14 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
   const LeafDirectory::SlotList slots{
       add_leaf(record.object_id, record.blocks.begin, extent.is_erasure() ? Leaf() : make_leaf({&extent, 1}))};
   LeafDirectory::SlotList replaced = object.leaves.replace_leaves(record.blocks, slots);
-  add_data_blocks(record.object_id,
+  add_blocks(record.object_id,
                   static_cast<int64_t>(object.leaves.get_summary().data_block_count - old_block_count));
   if (record.is_reversible) {
-    add_undo_entry(object, {{record.version, record.blocks}, std::move(replaced)});
+    add_undo_entry(record.object_id, object, {{record.version, record.blocks}, std::move(replaced)});
   } else {
     discard_leaves(replaced, freed_runs);
   }
-  release_versions(object, get_committed_versions(record.watermark), freed_runs);
+  release_versions(record.object_id, object, get_committed_versions(record.watermark), freed_runs);
   if (!extent.is_erasure()) object.end_block = std::max(object.end_block, record.blocks.end);
   object.watermark = std::max(object.watermark, record.watermark);
   return true;
@@ -378,19 +392,20 @@ bool BlockIndex::load_record(LeafRecord& record) {
     LeafDirectory::SlotList& slots = loading_entry_->leaves;
     if (!slots.empty() && slots.back().begin >= record.begin) return false;
     slots.push_back(add_leaf(object_id, record.begin, std::move(leaf)));
+    add_blocks(object_id, 0, static_cast<int64_t>(record.summary.data_block_count));
     return true;
   }
   if (is_garbage) {
     garbage_block_count_ += record.summary.data_block_count;
   } else {
-    add_data_blocks(object_id, static_cast<int64_t>(record.summary.data_block_count));
+    add_blocks(object_id, static_cast<int64_t>(record.summary.data_block_count));
   }
   return loading_object_->leaves.append_leaf(add_leaf(object_id, record.begin, std::move(leaf)));
 }
 
 bool BlockIndex::load_record(UndoRecord& record) {
   if (loading_object_ == nullptr) return false;
-  loading_entry_ = &add_undo_entry(*loading_object_, {std::move(record)});
+  loading_entry_ = &add_undo_entry(loading_record_->object_id, *loading_object_, {std::move(record)});
   return true;
 }
 
@@ -455,24 +470,6 @@ StoredExtentList BlockIndex::list_extents(ObjectRange range) const {
 
 StoredExtentList BlockIndex::list_prior_extents(ObjectRange range, const WriteFilter& filter) const {
   return get_object(range.object_id).undo_log.skip_writes(range.blocks, list_extents(range), filter);
-}
-
-std::vector<ReleaseRecord> BlockIndex::plan_releases(size_t max_count,
-                                                     absl::FunctionRef<Version(ObjectId)> find_last_kept) const {
-  if (undo_bytes_ == 0) return {};
-  std::vector<std::tuple<uint64_t, ObjectId, VersionRange>> logs;
-  for (const auto& [object_id, object] : objects_) {
-    if (object->undo_log.get_entries().empty()) continue;
-    const VersionRange versions{.after = find_last_kept(object_id)};
-    uint64_t size = 0;
-    for (const UndoEntry& entry : object->undo_log.get_entries(versions)) size += 1 + entry.count_data_blocks();
-    if (size > 0) logs.emplace_back(size, object_id, versions);
-  }
-  const size_t count = std::min(max_count, logs.size());
-  std::ranges::partial_sort(logs, logs.begin() + static_cast<ptrdiff_t>(count), std::greater());
-  std::vector<ReleaseRecord> records;
-  for (const auto& [size, object_id, versions] : std::span(logs).first(count)) records.push_back({object_id, versions});
-  return records;
 }
 
 std::optional<ObjectRange> BlockIndex::find_next_leaf(IndexCursor cursor) const {

@@ -89,9 +89,6 @@ class BlockIndex {
   [[nodiscard]] StoredExtentList list_extents(ObjectRange range) const;
   // The same without some reversible writes. Requires PageLoader::load_prior_range().
   [[nodiscard]] StoredExtentList list_prior_extents(ObjectRange range, const WriteFilter& filter) const;
-  // Returns the `max_count` releases at most that free the most. Each keeps the versions through `find_last_kept`.
-  [[nodiscard]] std::vector<ReleaseRecord> plan_releases(size_t max_count,
-                                                         absl::FunctionRef<Version(ObjectId)> find_last_kept) const;
   // Returns the remainder of the leaf at or after `cursor`, or nullopt at the end of the index.
   [[nodiscard]] std::optional<ObjectRange> find_next_leaf(IndexCursor cursor) const;
   // Returns a leaf with about the most recent bytes, and at least `min_recent_bytes`, for which `is_eligible` is true.
@@ -103,8 +100,9 @@ class BlockIndex {
   // replay, because a checkpoint has a later state of the bitmap than of the leaves.
   bool take_block_conflict() { return std::exchange(has_block_conflict_, false); }
   [[nodiscard]] uint64_t get_data_block_count() const { return data_block_count_; }
-  [[nodiscard]] uint64_t get_data_block_count(GrantId grant_id) const;
+  [[nodiscard]] GrantUsage get_usage(GrantId grant_id) const;
   // These are not part of get_data_block_count().
+  [[nodiscard]] uint64_t get_retained_block_count() const { return retained_block_count_; }
   [[nodiscard]] uint64_t get_garbage_block_count() const { return garbage_block_count_; }
   // Returns the total size of Leaf::recent.
   [[nodiscard]] uint64_t get_recent_bytes() const { return recent_bytes_; }
@@ -137,14 +135,15 @@ class BlockIndex {
   void assign_extent(Leaf& leaf, const StoredExtent& extent);
   // Divides the leaf at `block_index` if it has no page and many extents.
   void maybe_split_leaf(ObjectId object_id, Object& object, uint64_t block_index);
-  void add_data_blocks(ObjectId object_id, int64_t block_count);
+  // The counts may be negative.
+  void add_blocks(ObjectId object_id, int64_t data_count, int64_t retained_count = 0, int64_t uncommitted_count = 0);
   void add_garbage(std::shared_ptr<Object> garbage);
   void discard_leaves(const LeafDirectory::SlotList& slots, std::vector<BlockRun>& freed_runs);
 
-  UndoEntry& add_undo_entry(Object& object, UndoEntry entry);
+  UndoEntry& add_undo_entry(ObjectId object_id, Object& object, UndoEntry entry);
   // Retains `extent`, a superseded part of `record`, if its blocks have a reversible write. Returns whether it has.
   bool retain_late_extent(Object& object, const WriteRecord& record, const StoredExtent& extent);
-  void release_versions(Object& object, VersionRange versions, std::vector<BlockRun>& freed_runs);
+  void release_versions(ObjectId object_id, Object& object, VersionRange versions, std::vector<BlockRun>& freed_runs);
 
   const uint64_t address_count_;
   const uint64_t memory_limit_bytes_;
@@ -167,7 +166,8 @@ class BlockIndex {
   uint64_t recent_bytes_ = 0;
   uint64_t undo_bytes_ = 0;
   uint64_t data_block_count_ = 0;
-  absl::btree_map<GrantId, uint64_t> data_blocks_by_grant_;  // Without zeros.
+  uint64_t retained_block_count_ = 0;
+  absl::btree_map<GrantId, GrantUsage> usage_by_grant_;  // Without zeros.
   uint64_t garbage_block_count_ = 0;
 };
 

@@ -110,13 +110,6 @@ void ChangeQueue::split_first(uint64_t end) {
   changes_.push_front(changes_.front().split_prefix(end));
 }
 
-bool ChangeQueue::make_first_irreversible() {
-  auto* write = std::get_if<WriteRecord>(&changes_.front().record);
-  if (write == nullptr) return false;
-  write->previous_checksums.clear();
-  return std::exchange(write->is_reversible, false);
-}
-
 void ChangeQueue::reject_first(const Status& status) {
   while (!changes_.front().completion) changes_.pop_front();
   const Change& change = changes_.front();

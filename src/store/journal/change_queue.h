@@ -22,8 +22,6 @@ class ChangeQueue {
   Change take_first();
   // Makes the blocks of the first change before `end` a change of their own.
   void split_first(uint64_t end);
-  // Returns whether the first change was a reversible write.
-  bool make_first_irreversible();
   // Fails the first change, with all its remaining parts.
   void reject_first(const Status& status);
 

@@ -96,18 +96,11 @@ Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data, bo
   co_return std::move(completion->status);
 }
 
-void CommitPipeline::defer_release(const ReleaseRecord& record) {
-  if (state_.index.get_object(record.object_id).undo_log.get_entries(record.versions).empty()) return;
-  deferred_releases_.push_back(record);
-  commit_timer_.post();
-}
-
-bool CommitPipeline::release_largest_undo_logs(size_t max_count, bool keeps_aborted) {
-  if (!deferred_releases_.empty()) return true;
-  deferred_releases_ = state_.index.plan_releases(max_count, [&](ObjectId object_id) {
-    return keeps_aborted && find_aborted_version_ ? find_aborted_version_(object_id) : Version{};
-  });
-  if (!deferred_releases_.empty()) FEDPOOL_COVER("store.undo_log_released_for_space");
+bool CommitPipeline::defer_release(const ReleaseRecord& record) {
+  if (!state_.index.get_object(record.object_id).undo_log.get_entries(record.versions).empty()) {
+    deferred_releases_.push_back(record);
+    commit_timer_.post();
+  }
   return !deferred_releases_.empty();
 }
 
@@ -218,13 +211,11 @@ bool CommitPipeline::admit_change(Commit& commit) {
   const uint64_t max_block_count = growth->data_blocks >= kMinBulkWriteBlocks ? max_bulk_blocks : kMaxCommitBlocks;
   if (commit.growth.data_blocks > 0 && block_count > max_block_count) return false;
   if (!prepare_blocks(block_count)) {
-    const bool expects_free_blocks = commits_.size() > 1 || !commit.changes.empty() ||
-                                     reclaimer_.has_deferred_frees() || !state_.index.get_garbage().empty() ||
-                                     get_cache().get_home_count() > 0;
-    if (!expects_free_blocks && !release_largest_undo_logs(1, /*keeps_aborted=*/true)) {
-      release_largest_undo_logs(1, /*keeps_aborted=*/false);
+    if (reclaimer_.has_deferred_frees() || !state_.index.get_garbage().empty() || get_cache().get_home_count() > 0) {
+      return false;
     }
-    return false;
+    // Release 0.4.1 let retained blocks take the spare ones.
+    return handle_refusal(commit, absl::ResourceExhaustedError("retained blocks fill the device"));
   }
 
   add_change(commit, waiting_changes_.take_first(), *growth);
@@ -240,11 +231,12 @@ bool CommitPipeline::has_journal_space(uint64_t record_bytes) {
 bool CommitPipeline::handle_refusal(const Commit& commit, const Status& status) {
   if (absl::IsOutOfRange(status) && (maintenance_.shrink_index() || reclaimer_.has_deferred_frees())) return false;
   if (commits_.size() > 1 || !commit.changes.empty()) return false;
-  if (absl::IsOutOfRange(status)) {
-    if (release_largest_undo_logs(kMaxCommitChanges, /*keeps_aborted=*/true)) return false;
-    if (waiting_changes_.make_first_irreversible()) return true;
-    if (release_largest_undo_logs(kMaxCommitChanges, /*keeps_aborted=*/false)) return false;
+  // The watermark of a write takes effect only with its record, which may need the space that it releases.
+  const auto* write = std::get_if<WriteRecord>(&waiting_changes_.get_first().record);
+  if (write != nullptr && deferred_releases_.empty()) {
+    defer_release({write->object_id, get_committed_versions(write->watermark)});
   }
+  if (!deferred_releases_.empty()) return false;
   waiting_changes_.reject_first(absl::ResourceExhaustedError(status.message()));
   return true;
 }

@@ -29,8 +29,8 @@ class CommitPipeline {
   Task<Status> submit_change(JournalRecord record, Buffer data = {}, bool needs_confirmation = false,
                              std::function<void()> handle_durable = {});
   // Adds `record` to a later commit, at the latest to the next confirmation.
-  void defer_release(const ReleaseRecord& record);
-  void set_aborted_version_finder(AbortedVersionFinder finder) { find_aborted_version_ = std::move(finder); }
+  // Returns whether any release is waiting.
+  bool defer_release(const ReleaseRecord& record);
   [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
   void mirror_position(uint64_t* mirror) { position_mirror_ = mirror; }
 
@@ -61,13 +61,11 @@ class CommitPipeline {
   [[nodiscard]] Growth sum_pending_growth() const;
   [[nodiscard]] uint64_t count_extents_in_flight() const;
   void drop_cached_blocks();
-  // For a change that has no other way to obtain space. Returns whether a release is waiting.
-  bool release_largest_undo_logs(size_t max_count, bool keeps_aborted);
   // Returns whether `block_count` blocks are available now.
   bool prepare_blocks(uint64_t block_count);
   // Moves the first waiting change, or a prefix of it, to `commit`. Returns whether another may follow.
   bool admit_change(Commit& commit);
-  // Handles the failure of admit_record() for the first waiting change. Returns whether it has rejected the change.
+  // Rejects the first waiting change with `status` and returns true, unless other changes may free space for it.
   bool handle_refusal(const Commit& commit, const Status& status);
   // As admit_change(), for a record of the IndexMaintenance.
   bool admit_maintenance(Commit& commit);
@@ -106,7 +104,6 @@ class CommitPipeline {
   // These never wait for the other changes, which may wait for them.
   std::deque<Change> maintenance_changes_;
   std::vector<ReleaseRecord> deferred_releases_;
-  AbortedVersionFinder find_aborted_version_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
   std::deque<AppliedChange> applied_changes_;  // They finish in order, unless they are of different grants.

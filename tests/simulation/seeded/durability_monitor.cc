@@ -98,11 +98,8 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
     return store_.list_reversible_writes(object_id);
   }
-  void set_aborted_version_finder(store::AbortedVersionFinder finder) override {
-    store_.set_aborted_version_finder(std::move(finder));
-  }
-  void release_versions(ObjectId object_id, VersionRange versions) override {
-    store_.release_versions(object_id, versions);
+  bool release_versions(ObjectId object_id, VersionRange versions) override {
+    return store_.release_versions(object_id, versions);
   }
   Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
     return store_.read_digest(object_id, blocks);
@@ -113,7 +110,7 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   std::vector<VolumeId> list_volumes(GrantId grant_id) const override { return store_.list_volumes(grant_id); }
   uint64_t get_capacity_bytes() const override { return store_.get_capacity_bytes(); }
   uint64_t get_used_bytes() const override { return store_.get_used_bytes(); }
-  uint64_t get_used_bytes(GrantId grant_id) const override { return store_.get_used_bytes(grant_id); }
+  store::GrantUsage get_usage(GrantId grant_id) const override { return store_.get_usage(grant_id); }
 
  private:
   Task<Result<store::BlockData>> check_read(ObjectId object_id, BlockRange blocks,

@@ -233,29 +233,24 @@ TEST_F(StandbyData, IsNotSoldToANewPool) {
   EXPECT_OK(fill_volume(cluster_, "other"));
 }
 
-TEST_F(StandbyData, InBorrowedSpaceIsReportedWhenWritesFail) {
-  const PoolId other_id = create_largest_pool();
-  fill_volume(cluster_, "db").IgnoreError();  // The standbys may become full.
-  ASSERT_FALSE(fill_volume(cluster_, "other").ok());
-  EXPECT_TRUE(wait_for_state(cluster_, other_id, proto::POOL_STATE_DEGRADED, "writes may fail", 5s));
-}
-
-TEST_F(StandbyData, KnownIssueBorrowedSpaceFailsTheWritesOfAnotherPool) {
+TEST_F(StandbyData, TakesNoSpaceOfAnotherPool) {
   create_largest_pool();
-  fill_volume(cluster_, "db").IgnoreError();
-  const Status status = fill_volume(cluster_, "other");
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "RESOURCE_EXHAUSTED");
+  EXPECT_FALSE(fill_volume(cluster_, "db").ok());
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_DEGRADED, "", 1s));
+  for (int pass = 0; pass < 2; ++pass) EXPECT_OK(fill_volume(cluster_, "other"));
 }
 
-// The rack has no space for the third copies, so this cannot be fixed. See journal/bugs/space_accounting/full-standbys-block-writes.md.
-TEST(KnownIssue, FullStandbysBlockWrites) {
+// The rack has no space for the third copies.
+TEST(FullStandbys, RefuseWritesUntilAServerArrives) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .hardware = {.device_bytes = 64 * kMiB}});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = 80 * kMiB, .iops = 5000, .p99 = 500ms});
   cluster.get_servers().back().crash();
-  const Status status = fill_volume(cluster, "db");
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "");
+  EXPECT_FALSE(fill_volume(cluster, "db").ok());
   EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_DEGRADED);
   EXPECT_OK(cluster.read_block(pool_id, 0));
+  cluster.add_server(cluster.get_servers().back().get_rack());
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 2min));
+  EXPECT_OK(fill_volume(cluster, "db"));
 }
 
 // Each rack has two servers, so the one that takes a failed server's replicas also has its standbys.
@@ -295,14 +290,12 @@ TEST(ConcurrentBackfills, EndAlthoughStandbysUseTheirSpace) {
   }
 }
 
-// See journal/bugs/space_accounting/standby-data-deadlocks-repair.md.
-TEST(KnownIssue, WritesThatOutrunTheBackfillsStallARepair) {
-  const bool do_repairs_end = std::ranges::all_of(std::array{50, 100, 200, 400}, [](uint64_t bandwidth_mib) {
+TEST(ConcurrentBackfills, EndAlthoughWritesOutrunThem) {
+  for (const uint64_t bandwidth_mib : {50, 100, 200, 400}) {
     RepairBesideStandbyData repair(/*copy_count=*/2, /*capacity_mib=*/57, bandwidth_mib);
-    const Status status = repair.write_volume();
-    return repair.wait_for_repair() && status.ok();
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(do_repairs_end), "do_repairs_end");
+    EXPECT_OK(repair.write_volume()) << "bandwidth_mib=" << bandwidth_mib;
+    EXPECT_TRUE(repair.wait_for_repair()) << "bandwidth_mib=" << bandwidth_mib;
+  }
 }
 
 TEST(RaisedIops, OfAFullShardAreReportedToNeedFasterServers) {

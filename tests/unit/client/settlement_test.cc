@@ -157,7 +157,7 @@ TEST_F(SettlementTest, AcknowledgedWriteAboveARefusedOneStaysReadableOnAFullStan
   });
   simulation.advance_time(1s);
   ASSERT_OK(write_blocks(gateway, kProbeBlock, 3));
-  servers[2].instance->host->set_standby_capacity(0);
+  limit_standby_space(2, 0);
   ASSERT_TRUE(simulation.wait_until([&] { return gateway.started_write_status.has_value(); }, 30s));
   EXPECT_EQ(read_block(gateway, kProbeBlock), 3);
 }
@@ -258,7 +258,7 @@ TEST_F(SettlementTest, FullStandbyAcceptsTheRewriteOfTheLastWrite) {
   stop_server(0);
   ASSERT_OK(write_blocks(writer, kDeferredBlock, 2));
   writer.process.crash(simulation::CrashKind::kKill);
-  servers[2].instance->host->set_standby_capacity(0);
+  limit_standby_space(2, 0);
   EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
 }
 

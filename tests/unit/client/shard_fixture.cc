@@ -71,7 +71,19 @@ void ShardFixture::start_server(size_t index, std::optional<Incarnation> incarna
   instance.store = *simulation.run_task(store::open_store(server.process, instance.shaper->get_metered_device(), {}));
   instance.host = replication::make_replica_host(server.process, *instance.endpoint, *instance.store, *instance.store,
                                                  *instance.shaper, instance.incarnation);
-  instance.host->add_replica(kPoolId, server.grant_id, kVolumeBytes);
+  update_grant(server);
+}
+
+void ShardFixture::update_grant(Server& server) const {
+  const auto is_own = [&](const proto::ShardMember& member) { return GrantId{member.grant_id()} == server.grant_id; };
+  const bool is_standby = std::ranges::any_of(config.standbys(), is_own);
+  server.instance->host->add_replica(kPoolId, server.grant_id, is_standby ? 0 : kVolumeBytes);
+}
+
+void ShardFixture::limit_standby_space(size_t index, uint64_t limit_bytes) {
+  replication::ReplicaHost& host = *servers[index].instance->host;
+  const auto granted_bytes = static_cast<double>(host.get_standby_space().limit_bytes - limit_bytes);
+  host.add_replica(PoolId{99}, GrantId{99}, static_cast<uint64_t>(granted_bytes / (1 + market::kUndoAllowance)));
 }
 
 void ShardFixture::stop_server(size_t index) {
@@ -107,6 +119,7 @@ replication::MemberList ShardFixture::make_members(const std::vector<size_t>& in
 void ShardFixture::commit_config(proto::ShardConfig next) {
   config = std::move(next);
   for (Server& server : servers) {
+    if (server.instance) update_grant(server);
     if (server.process.is_running()) server.instance->host->apply_config(config);
   }
 }

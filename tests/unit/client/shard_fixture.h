@@ -62,6 +62,10 @@ class ShardFixture : public testing::Test {
   Gateway& add_gateway();
   void start_server(size_t index, std::optional<Incarnation> incarnation = std::nullopt);
   void stop_server(size_t index);
+  // Gives the server's grant the capacity of its role in `config`.
+  void update_grant(Server& server) const;
+  // Grants the rest of the server's capacity to another pool.
+  void limit_standby_space(size_t index, uint64_t limit_bytes);
   // Leaves the server's writes as a server without free blocks stores them.
   void make_writes_irreversible(size_t index);
   // Starts the server and commits its new incarnation.

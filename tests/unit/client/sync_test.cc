@@ -56,9 +56,9 @@ TEST_F(Sync, StandbyKeepsAHedgeThatAReplicaLacks) {
   EXPECT_EQ(servers[3].get_status().used_bytes, 2 * kBlockBytes);
 }
 
-TEST_F(Sync, WritesBesideASilentReplicaMayUseAllStandbySpace) {
+TEST_F(Sync, WritesBesideASilentReplicaMayUseMoreStandbySpaceThanHedges) {
   create_shard(3, 1);
-  servers[3].instance->host->set_standby_capacity(10 * kBlockBytes);
+  limit_standby_space(3, 11 * kBlockBytes);
   Gateway& gateway = add_gateway();
   ASSERT_OK(write_blocks(gateway, 0, 1));
   servers[2].process.pause();
@@ -68,8 +68,9 @@ TEST_F(Sync, WritesBesideASilentReplicaMayUseAllStandbySpace) {
   EXPECT_LT(simulation.get_time() - start_time, 200ms);
 }
 
-TEST_F(Sync, VotingStandbyFreesHedgesThatWouldNotFitTheReserveAfterARepair) {
+TEST_F(Sync, VotingStandbyFreesHedgesThatTakeAQuarterOfItsSpace) {
   create_shard(2, 1);
+  limit_standby_space(2, 40 * kBlockBytes);
   Gateway& gateway = add_gateway();
   ASSERT_OK(write_blocks(gateway, 0, 1));
   const auto hedge_blocks = [&](uint64_t block_count) {

@@ -132,22 +132,58 @@ TEST_F(UndoLogTest, IrreversibleCopyMakesItsBlocksFinal) {
   expect_prior_data({1, 2}, kFirst, kFirst);
 }
 
-TEST_F(UndoLogTest, FullDeviceAcceptsOverwritesWithoutAWatermark) {
-  const uint64_t block_count = store->get_capacity_bytes() / kBlockBytes;
-  ASSERT_OK(fill_blocks(block_count, kBase));
-  for (uint64_t sequence = 1; sequence <= 8; ++sequence) {
-    ASSERT_OK(write_reversibly(make_write({0, kMaxTransferBlocks}, {3, sequence})));
-  }
-  ASSERT_OK(write_reversibly(make_zero_write(kAllBlocks, {4, 1})));
-  EXPECT_OK(fill_blocks(block_count, {5, 1}));
+TEST_F(UndoLogTest, FullDeviceRefusesWhatItCannotRetainUntilAWatermarkArrives) {
+  constexpr BlockRange kBlocks{0, kUndoSpareBlocks};
+  ASSERT_OK(fill_blocks(store->get_capacity_bytes() / kBlockBytes, kBase));
+  ASSERT_OK(write_reversibly(make_write(kBlocks, kFirst)));
+  EXPECT_OK(write_reversibly(make_write(kBlocks, kFirst)));
+  EXPECT_TRUE(absl::IsResourceExhausted(write_reversibly(make_write(kBlocks, kSecond))));
+  EXPECT_OK(write(make_write({1000, 1000 + kMaxTransferBlocks}, kSecond)));
+  expect_prior_data(kBlocks, kFirst, kBase);
+  EXPECT_OK(write_reversibly(make_write(kBlocks, kSecond), /*watermark=*/kFirst));
+  expect_prior_data(kBlocks, kSecond, kFirst);
 }
 
-TEST_F(UndoLogTest, FullIndexReleasesIdleObjectsBeforeItMakesAWriteIrreversible) {
-  for (uint32_t index = 0; index < 3000; ++index) {
-    const ObjectId object_id{GrantId{8}, VolumeId{index / 10}};
-    ASSERT_OK(write_reversibly(make_write({0, 1}, {2, index + 1}, object_id)));
-    ASSERT_THAT(store->list_reversible_writes(object_id), testing::Contains(VersionedRange{{2, index + 1}, {0, 1}}));
+TEST_F(UndoLogTest, BlocksBelowATrimStayUntilItsRelease) {
+  const uint64_t block_count = store->get_capacity_bytes() / kBlockBytes;
+  ASSERT_OK(fill_blocks(block_count, kBase));
+  ASSERT_OK(write_reversibly(make_zero_write(kAllBlocks, kFirst)));
+  EXPECT_TRUE(absl::IsResourceExhausted(fill_blocks(block_count, {3, 1})));
+  expect_prior_data({0, kMaxTransferBlocks}, kFirst, kBase);
+  store->release_versions(kObject, {});
+  EXPECT_OK(fill_blocks(block_count, {3, 1}));
+}
+
+TEST_F(UndoLogTest, CountsTheUsageOfEachGrantAcrossRestarts) {
+  for (uint64_t block = 0; block < 2000; ++block) ASSERT_OK(write(make_write({block, block + 1}, {1, block + 1})));
+  ASSERT_OK(write_reversibly(make_write({1998, 2003}, kFirst)));
+  ASSERT_OK(write_reversibly(make_zero_write({0, 1500}, kSecond)));
+  const GrantUsage expected{503 * kBlockBytes, 1502 * kBlockBytes, store->get_usage(kObject.grant_id).uncommitted_bytes};
+  EXPECT_GE(expected.uncommitted_bytes, 5 * kBlockBytes);
+  EXPECT_EQ(store->get_usage(kObject.grant_id), expected);
+  restart_from_checkpoint();
+  EXPECT_EQ(store->get_usage(kObject.grant_id), expected);
+  EXPECT_TRUE(store->release_versions(kObject, {}));
+  ASSERT_OK(commit({}));
+  EXPECT_EQ(store->get_usage(kObject.grant_id), GrantUsage{503 * kBlockBytes});
+}
+
+TEST_F(UndoLogTest, FullIndexRefusesEachPriorityBeforeTheNextAndReleasesNothing) {
+  uint64_t write_count = 0;
+  for (const auto priority : {WritePriority::kPipelined, WritePriority::kOldest, WritePriority::kRecovery}) {
+    const uint64_t earlier_count = write_count;
+    Status status;
+    while (status.ok()) {
+      BlockWrite block_write = make_write({0, 1}, {2, write_count + 1});
+      block_write.priority = priority;
+      status = write_reversibly(std::move(block_write));
+      write_count += status.ok() ? 1 : 0;
+    }
+    EXPECT_THAT(status, has_error(absl::StatusCode::kResourceExhausted, "index is full"));
+    EXPECT_GT(write_count, earlier_count * 19 / 10);
+    EXPECT_EQ(store->list_reversible_writes(kObject).size(), write_count);
   }
+  EXPECT_OK(write_reversibly(make_write({0, 1}, {2, write_count + 1}), /*watermark=*/{2, write_count}));
 }
 
 // Concurrent writes and trims in any order of versions, with crashes.
@@ -174,6 +210,7 @@ class UndoLogCrashTest : public testing::TestWithParam<uint64_t>, protected Stor
     block_write.is_reversible = draw_below(10) != 0;
     block_write.watermark = {3, sequence_ - 20 - draw_below(20)};
     const Status status = co_await store->write_blocks(block_write);
+    if (absl::IsResourceExhausted(status)) co_return;
     EXPECT_OK(status);
     for (uint64_t block = blocks.begin; block < blocks.end; ++block) stored_versions[block].insert(version);
   }
@@ -230,7 +267,9 @@ TEST_P(UndoLogCrashTest, RetainsEveryPriorVersionAndLeaksNoBlock) {
     ASSERT_NO_FATAL_FAILURE(check_prior_blocks());
   }
   EXPECT_GT(skipped_count, 0);
+  store->release_versions(kObject, {});
   EXPECT_OK(fill_blocks(capacity_blocks, {4, 2}));
+  EXPECT_EQ(store->get_usage(kObject.grant_id), GrantUsage{capacity_blocks * kBlockBytes});
 }
 
 }  // namespace

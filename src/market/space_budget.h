@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "store/block_store.h"
+#include "store/metadata_store.h"
+
+namespace fedpool::market {
+
+// Why a standby gets a write. The value is the part of the standby space, in eighths, up to which it is admitted.
+enum class StandbyUse : uint8_t {
+  kHedge = 4,     // The replicas are only late.
+  kFailover = 7,  // A replica is unreachable.
+  kVote = 8,      // The same for a voting standby, which its shard needs for every write until the repair ends.
+};
+
+// The space that all standbys of one server share.
+struct StandbySpace {
+  uint64_t limit_bytes = 0;
+  uint64_t standby_bytes = 0;
+  // The undo space that grants need beyond their allowances. It is not part of limit_bytes.
+  uint64_t shared_undo_bytes = 0;
+  // Whether a replica may have to refuse the write just above its watermark.
+  bool blocks_granted_writes = false;
+
+  // Whether silent replicas should be replaced without a grace period.
+  [[nodiscard]] bool is_nearly_full() const { return 5 * standby_bytes >= 3 * limit_bytes; }
+  // Whether a standby should free its data now, even if that takes a new config.
+  [[nodiscard]] bool needs_hand_off() const { return 4 * standby_bytes >= limit_bytes; }
+};
+
+// Admits each write of a server to the space of its grant. A store's blocks are divided into:
+//   - the capacity of each replica grant, and its kUndoAllowance. Only that grant uses them, also while they are empty;
+//   - a fixed undo reserve, for the retained blocks that exceed an allowance;
+//   - the ungranted rest, for standby data and further retained blocks. The ledger grants none of it that is in use.
+// Invariant: after a tenant's write, there is room to store all uncommitted writes again; see store::WritePriority.
+class SpaceBudget {
+  struct Grant;
+
+ public:
+  // Holds the space of one write until it is destroyed. Keep it until the store has completed the write.
+  class Reservation {
+   public:
+    Reservation() = default;
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation();
+
+   private:
+    friend SpaceBudget;
+
+    std::shared_ptr<Grant> grant_;
+    store::GrantUsage usage_;
+  };
+
+  SpaceBudget(store::BlockStore& store, store::MetadataStore& metadata) : store_(store), metadata_(metadata) {}
+
+  // Adds or resizes a grant. `capacity_bytes` is 0 for a standby.
+  void set_grant(GrantId grant_id, uint64_t capacity_bytes);
+  // Call once the grant's blocks are deleted.
+  void remove_grant(GrantId grant_id) { grants_.erase(grant_id); }
+
+  // Fills the empty `reservation`, or fails with kResourceExhausted. Before it fails, it frees what write.watermark
+  // releases. Suspends only if the write exceeds its grant's own space. `use` matters only for a standby.
+  Task<Status> reserve_space(const store::BlockWrite& write, Reservation& reservation,
+                             StandbyUse use = StandbyUse::kVote);
+  [[nodiscard]] StandbySpace get_standby_space() const;
+
+ private:
+  struct Grant {
+    uint64_t own_bytes = 0;  // The capacity and the allowance; 0 for a standby.
+    store::GrantUsage reserved;
+  };
+  struct Totals {
+    uint64_t ungranted_bytes = 0;  // Includes the undo reserve.
+    uint64_t standby_bytes = 0;
+    uint64_t shared_undo_bytes = 0;
+  };
+
+  // Includes the reservations.
+  [[nodiscard]] store::GrantUsage get_usage(GrantId grant_id, const Grant& grant) const;
+  [[nodiscard]] Totals compute_totals(store::WritePriority priority) const;
+  [[nodiscard]] uint64_t get_undo_reserve_bytes() const;
+  [[nodiscard]] uint64_t get_undo_limit_bytes(const Totals& totals) const;
+  // Whether a grant's present usage, with its reservations, is within its own space or within the shared one.
+  [[nodiscard]] bool fits_own_space(GrantId grant_id, const Grant& grant, store::WritePriority priority) const;
+  [[nodiscard]] bool fits_shared_space(store::WritePriority priority) const;
+  // Returns what `write` adds to its grant's usage at most, given the stored extents.
+  Task<store::GrantUsage> compute_growth(const store::BlockWrite& write);
+
+  store::BlockStore& store_;
+  store::MetadataStore& metadata_;
+  std::map<GrantId, std::shared_ptr<Grant>> grants_;
+};
+
+}  // namespace fedpool::market

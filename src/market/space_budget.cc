@@ -11,16 +11,12 @@ namespace {
 using store::GrantUsage;
 using store::WritePriority;
 
-constexpr uint64_t kUndoSpareBytes = store::kUndoSpareBlocks * kBlockBytes;
-// Only small grants need the undo reserve, because the allowance of a larger one holds its largest write twice.
-constexpr uint64_t kMaxUndoReserveBytes = 4 * kMiB;
-constexpr uint64_t kSmallGrantWriteBytes = 64 * kKiB;
+// Each grant can retain its oldest write and the rewrite of it, even if its allowance is smaller than two stripes.
+// Otherwise servers could admit the oldest writes of different shards, and none would reach a quorum. No space is set
+// aside for this, which matters only on a full disk that is too small for real use; see journal/reserved-space.md.
+constexpr uint64_t kOldestWriteBytes = 2 * 64 * kKiB;
 
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
-
-uint64_t get_allowance_bytes(uint64_t capacity_bytes) {
-  return static_cast<uint64_t>(kUndoAllowance * static_cast<double>(capacity_bytes));
-}
 
 void add_usage(GrantUsage& total, const GrantUsage& usage, int sign = 1) {
   total.data_bytes += sign * usage.data_bytes;
@@ -31,7 +27,8 @@ void add_usage(GrantUsage& total, const GrantUsage& usage, int sign = 1) {
 // Returns the undo space that `usage` needs beyond `own_bytes`. The data of a standby has its own limit.
 uint64_t compute_excess_bytes(const GrantUsage& usage, uint64_t own_bytes, WritePriority priority) {
   const uint64_t undo_bytes = usage.retained_bytes + (static_cast<uint64_t>(priority) - 1) * usage.uncommitted_bytes;
-  return own_bytes == 0 ? undo_bytes : subtract_saturating(usage.data_bytes + undo_bytes, own_bytes);
+  return subtract_saturating(undo_bytes + (own_bytes == 0 ? 0 : usage.data_bytes),
+                             own_bytes + (priority == WritePriority::kPipelined ? 0 : kOldestWriteBytes));
 }
 
 }  // namespace
@@ -43,7 +40,7 @@ SpaceBudget::Reservation::~Reservation() {
 void SpaceBudget::set_grant(GrantId grant_id, uint64_t capacity_bytes) {
   std::shared_ptr<Grant>& grant = grants_[grant_id];
   if (!grant) grant = std::make_shared<Grant>();
-  grant->own_bytes = capacity_bytes + get_allowance_bytes(capacity_bytes);
+  grant->own_bytes = static_cast<uint64_t>((1 + kUndoAllowance) * static_cast<double>(capacity_bytes));
 }
 
 Task<Status> SpaceBudget::reserve_space(const store::BlockWrite& write, Reservation& reservation, StandbyUse use) {
@@ -62,25 +59,29 @@ Task<Status> SpaceBudget::reserve_space(const store::BlockWrite& write, Reservat
     reservation.usage_ = growth;
     return true;
   };
-  const auto fits_grant = [&] { return fits_own_space(grant_id, *grant, write.priority); };
+  const bool is_standby = grant->own_bytes == 0;
+  const auto fits_grant = [&] {
+    return compute_excess_bytes(get_usage(grant_id, *grant), grant->own_bytes, write.priority) == 0;
+  };
   const uint64_t byte_count = write.data.size();
-  if (try_reserve({byte_count, 0, write.is_reversible ? byte_count : 0}, fits_grant)) co_return absl::OkStatus();
+  if (!is_standby && try_reserve({byte_count, 0, write.is_reversible ? byte_count : 0}, fits_grant)) {
+    co_return absl::OkStatus();
+  }
 
   const GrantUsage growth = co_await compute_growth(write);
   const auto fits_server = [&] {
-    if (growth == GrantUsage{} || fits_grant()) return true;
-    if (grant->own_bytes == 0 && growth.data_bytes > 0) {
+    if (is_standby && growth.data_bytes > 0) {
       const StandbySpace space = get_standby_space();
       if (space.standby_bytes > space.limit_bytes / 8 * static_cast<uint64_t>(use)) return false;
     }
-    return fits_shared_space(write.priority);
+    return growth == GrantUsage{} || fits_grant() || fits_shared_space(write.priority);
   };
   if (try_reserve(growth, fits_server)) co_return absl::OkStatus();
   if (store_.release_versions(write.object_id, store::get_committed_versions(write.watermark))) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata({}));
     if (try_reserve(growth, fits_server)) co_return absl::OkStatus();
   }
-  if (grant->own_bytes > 0) FEDPOOL_COVER("market.undo_space_refused");
+  if (!is_standby) FEDPOOL_COVER("market.undo_space_refused");
   const GrantUsage usage = get_usage(grant_id, *grant);
   co_return absl::ResourceExhaustedError(
       fmt::format("grant_id={:016x} has no space for write_bytes={}: data_bytes={} retained_bytes={} own_bytes={}",
@@ -89,16 +90,12 @@ Task<Status> SpaceBudget::reserve_space(const store::BlockWrite& write, Reservat
 
 StandbySpace SpaceBudget::get_standby_space() const {
   const Totals totals = compute_totals(WritePriority::kOldest);
-  // Release 0.4.1 let standbys use granted capacity.
-  const bool is_overcommitted = totals.standby_bytes > totals.ungranted_bytes &&
-                                static_cast<double>(store_.get_used_bytes()) >=
-                                    (1 - kCapacityReserve) * static_cast<double>(store_.get_capacity_bytes());
-  return {.limit_bytes = subtract_saturating(totals.ungranted_bytes,
-                                             std::max(get_undo_reserve_bytes(), totals.shared_undo_bytes)),
+  const bool is_store_full = static_cast<double>(store_.get_used_bytes()) >=
+                             (1 - kCapacityReserve) * static_cast<double>(store_.get_capacity_bytes());
+  return {.limit_bytes = subtract_saturating(totals.ungranted_bytes, totals.shared_undo_bytes),
           .standby_bytes = totals.standby_bytes,
           .shared_undo_bytes = totals.shared_undo_bytes,
-          .blocks_granted_writes =
-              is_overcommitted || totals.shared_undo_bytes + kSmallGrantWriteBytes > get_undo_limit_bytes(totals)};
+          .blocks_granted_writes = is_store_full && totals.standby_bytes > totals.ungranted_bytes};
 }
 
 GrantUsage SpaceBudget::get_usage(GrantId grant_id, const Grant& grant) const {
@@ -108,7 +105,7 @@ GrantUsage SpaceBudget::get_usage(GrantId grant_id, const Grant& grant) const {
 }
 
 SpaceBudget::Totals SpaceBudget::compute_totals(WritePriority priority) const {
-  Totals totals{.ungranted_bytes = store_.get_capacity_bytes() + kUndoSpareBytes};
+  Totals totals{.ungranted_bytes = store_.get_capacity_bytes()};
   for (const auto& [grant_id, grant] : grants_) {
     const GrantUsage usage = get_usage(grant_id, *grant);
     totals.ungranted_bytes = subtract_saturating(totals.ungranted_bytes, grant->own_bytes);
@@ -118,21 +115,11 @@ SpaceBudget::Totals SpaceBudget::compute_totals(WritePriority priority) const {
   return totals;
 }
 
-uint64_t SpaceBudget::get_undo_reserve_bytes() const {
-  return std::min(kMaxUndoReserveBytes, get_allowance_bytes(store_.get_capacity_bytes())) + kUndoSpareBytes;
-}
-
-uint64_t SpaceBudget::get_undo_limit_bytes(const Totals& totals) const {
-  return std::max(get_undo_reserve_bytes(), subtract_saturating(totals.ungranted_bytes, totals.standby_bytes));
-}
-
-bool SpaceBudget::fits_own_space(GrantId grant_id, const Grant& grant, WritePriority priority) const {
-  return grant.own_bytes > 0 && compute_excess_bytes(get_usage(grant_id, grant), grant.own_bytes, priority) == 0;
-}
-
 bool SpaceBudget::fits_shared_space(WritePriority priority) const {
   const Totals totals = compute_totals(priority);
-  return totals.shared_undo_bytes <= get_undo_limit_bytes(totals);
+  const uint64_t free_bytes =
+      FEDPOOL_TEST_SWITCH("sold_out_undo_space") ? 0 : subtract_saturating(totals.ungranted_bytes, totals.standby_bytes);
+  return totals.shared_undo_bytes <= free_bytes + store::kUndoSpareBlocks * kBlockBytes;
 }
 
 Task<GrantUsage> SpaceBudget::compute_growth(const store::BlockWrite& write) {

@@ -21,7 +21,7 @@ struct StandbySpace {
   uint64_t standby_bytes = 0;
   // The undo space that grants need beyond their allowances. It is not part of limit_bytes.
   uint64_t shared_undo_bytes = 0;
-  // Whether a replica may have to refuse the write just above its watermark.
+  // Whether the store is about to refuse the writes of replicas, because standbys of release 0.4.1 took their space.
   bool blocks_granted_writes = false;
 
   // Whether silent replicas should be replaced without a grace period.
@@ -32,7 +32,6 @@ struct StandbySpace {
 
 // Admits each write of a server to the space of its grant. A store's blocks are divided into:
 //   - the capacity of each replica grant, and its kUndoAllowance. Only that grant uses them, also while they are empty;
-//   - a fixed undo reserve, for the retained blocks that exceed an allowance;
 //   - the ungranted rest, for standby data and further retained blocks. The ledger grants none of it that is in use.
 // Invariant: after a tenant's write, there is room to store all uncommitted writes again; see store::WritePriority.
 class SpaceBudget {
@@ -73,7 +72,7 @@ class SpaceBudget {
     store::GrantUsage reserved;
   };
   struct Totals {
-    uint64_t ungranted_bytes = 0;  // Includes the undo reserve.
+    uint64_t ungranted_bytes = 0;
     uint64_t standby_bytes = 0;
     uint64_t shared_undo_bytes = 0;
   };
@@ -81,10 +80,7 @@ class SpaceBudget {
   // Includes the reservations.
   [[nodiscard]] store::GrantUsage get_usage(GrantId grant_id, const Grant& grant) const;
   [[nodiscard]] Totals compute_totals(store::WritePriority priority) const;
-  [[nodiscard]] uint64_t get_undo_reserve_bytes() const;
-  [[nodiscard]] uint64_t get_undo_limit_bytes(const Totals& totals) const;
-  // Whether a grant's present usage, with its reservations, is within its own space or within the shared one.
-  [[nodiscard]] bool fits_own_space(GrantId grant_id, const Grant& grant, store::WritePriority priority) const;
+  // Whether the undo space that all grants need beyond their own is available.
   [[nodiscard]] bool fits_shared_space(store::WritePriority priority) const;
   // Returns what `write` adds to its grant's usage at most, given the stored extents.
   Task<store::GrantUsage> compute_growth(const store::BlockWrite& write);

@@ -292,6 +292,9 @@ Task<Status> Member::write_blocks(store::BlockWrite write, bool has_reservation)
   if (!has_reservation) FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.space.reserve_space(write, reservation));
   const Version version = write.version;
   Status status = co_await context_.store.write_blocks(std::move(write));
+  // The watermark may have passed the write meanwhile, and no later one need follow.
+  const VersionRange committed = store::get_committed_versions(state.commit_state.get_watermark());
+  if (committed.contains(version)) context_.store.release_versions(get_object_id(volume_id), committed);
   if (state.commit_state.is_void(version)) {
     state.empty_seals.clear();
     ++state.void_write_count;

@@ -67,8 +67,6 @@ void apply_watermark(const Member& member, VolumeState& state, const RequestHead
       (header.flags & RequestHeader::kAbortedWrites) == 0 && !state.commit_state.has_aborted_writes()) {
     state.released_epoch = epoch;
     store.release_versions(member.get_object_id(header.volume_id), {.through = header.watermark});
-  } else if ((header.probe_flags & RequestHeader::kIdle) != 0) {
-    store.release_versions(member.get_object_id(header.volume_id), store::get_committed_versions(header.watermark));
   }
 }
 
@@ -136,9 +134,9 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   // The reservation covers all pieces, so that a refused write leaves nothing behind.
   market::SpaceBudget::Reservation reservation;
   if (!(co_await member.get_context().space.reserve_space(write, reservation, get_standby_use(member, header))).ok()) {
-    // A rewrite that finds no space is deferred. Any other write is repeated under a later watermark.
-    const bool is_rewrite = write.priority == store::WritePriority::kRecovery;
-    co_return is_rewrite && !member.is_standby() ? ReplyStatus::kNoSpace : ReplyStatus::kOverloaded;
+    // A later watermark makes room for a pipelined write, and a hand-off for that of a standby.
+    const bool is_temporary = write.priority == store::WritePriority::kPipelined || member.is_standby();
+    co_return is_temporary ? ReplyStatus::kOverloaded : ReplyStatus::kNoSpace;
   }
   if (member.is_standby() && (header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
   bool may_be_stored = false;
@@ -224,6 +222,7 @@ void serve_release(Member& member, const RequestHeader& header) {
   state.commit_state.advance_watermark(header.watermark);
   member.get_context().store.release_versions(member.get_object_id(header.volume_id),
                                               store::get_committed_versions(header.watermark));
+  if ((header.probe_flags & RequestHeader::kIdle) != 0) return;
   if (state.owner_id != header.owner_id || state.epoch > header.version.epoch) return;
   state.owner_link = nullptr;
   member.get_release_condition().notify_all();

@@ -47,7 +47,7 @@ struct RequestHeader {
   static constexpr uint8_t kNeedsFence = 128;    // The member has resumed, and must have seen the fence's Resumptions.
 
   // The values of `probe_flags`.
-  static constexpr uint16_t kIdle = 1;  // No write follows soon, so the member should release the committed ones.
+  static constexpr uint16_t kIdle = 1;  // In a release: it only carries the watermark, and the epoch continues.
   static constexpr uint16_t kStoredVersions = 2;  // The reply includes the aborted writes.
   static constexpr uint16_t kPriorVersions = 4;   // Also in a read: the reply skips the writes from `version` on.
   static constexpr uint16_t kRewrite = 16;  // In a write: it stores an uncommitted or void version again.

@@ -68,8 +68,10 @@ Result<Growth> admit_write(const WriteRecord& write, const StoreState& state, co
   const uint64_t retained_blocks = state.index.get_retained_block_count();
   const uint64_t occupied_blocks = 
       write.has_data() ? count_occupied_blocks(write, state.index.get_object(write.object_id).undo_log) : 0;
+  const uint64_t rewrite_count = static_cast<uint64_t>(write.priority) - 1;
+  const uint64_t headroom_blocks = rewrite_count * (state.index.get_uncommitted_block_count() + occupied_blocks);
   if (occupied_blocks > 0 &&
-      used_blocks + retained_blocks + occupied_blocks > geometry.capacity_blocks + kUndoSpareBlocks) {
+      used_blocks + retained_blocks + occupied_blocks + headroom_blocks > geometry.capacity_blocks + kUndoSpareBlocks) {
     return absl::ResourceExhaustedError(
         fmt::format("the undo space is full: used_bytes={} plus retained_bytes={} leaves no room for new_bytes={}",
                     to_byte_count(used_blocks), to_byte_count(retained_blocks), to_byte_count(occupied_blocks)));
@@ -81,8 +83,7 @@ Result<Growth> admit_write(const WriteRecord& write, const StoreState& state, co
   const uint64_t undo_bytes = bound_undo_bytes(write, may_have_undo_log);
   const Growth growth{.data_blocks = write.checksums.size(),
                       .index_bytes = bound_index_bytes(extent_count, write.checksums.size()) + undo_bytes};
-  const uint64_t headroom_bytes =
-      (static_cast<uint64_t>(write.priority) - 1) * (state.index.get_undo_bytes() + undo_bytes);
+  const uint64_t headroom_bytes = rewrite_count * (state.index.get_undo_bytes() + undo_bytes);
   return admit_index_growth(
       growth, write.blocks.size() > kMaxTransferBlocks || (!write.has_data() && write.previous.size() > 1), state,
       pending, geometry, headroom_bytes);

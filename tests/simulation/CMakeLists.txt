@@ -55,7 +55,7 @@ else()
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
-                late_volumes declarations)
+                late_volumes declarations full_disks)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   # See journal/bugs/disk_identity/rebooted-replicas-wait-in-move.md.

@@ -28,7 +28,9 @@ EpochController::EpochController(ShardLocator& locator, VolumeId volume_id)
   tasks_.spawn(run_epochs());
 }
 
-EpochController::~EpochController() { state_.gateway.router.remove_owner(state_.owner_id); }
+EpochController::~EpochController() {
+ if (ownership_) ownership_->send_watermark();
+ state_.gateway.router.remove_owner(state_.owner_id); }
 
 Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoint deadline, bool is_write,
                                                                         bool will_extend) {

@@ -6,7 +6,9 @@
 namespace fedpool::client {
 namespace {
 
-// An idle volume leaves fewer replaced blocks than this on each member.
+// Members retain what a write has replaced until they get a later watermark. It is sent this long after a write, or at
+// once after this many blocks.
+constexpr Duration kWatermarkDelay = 100ms;
 constexpr uint64_t kMinReleasedBlockCount = 256;
 
 uint64_t choose_epoch(const ShardRoute& route, uint64_t highest_epoch) {
@@ -47,6 +49,7 @@ replication::RequestHeader Ownership::make_header(replication::FrameType type) c
 void Ownership::end_epoch() {
   if (std::exchange(has_ended_, true)) return;
   if (has_full_member_) record_committed_versions();
+  send_watermark();
   for (Wakeup& wakeup : wakeups_) wakeup.notify_all();
   state_.changed.notify_all();
 }
@@ -56,9 +59,15 @@ void Ownership::release_epoch() {
   if (is_settled_ && !has_ended_ && uncommitted_writes_.empty() && !route_->is_read_only()) {
     state_.commit_state.advance_watermark(replication::get_epoch_end(epoch_));
   }
+  unreleased_members_.reset();
   end_epoch();
+  send_release(route_->get_all(), /*probe_flags=*/0);
+}
+
+void Ownership::send_release(MemberSet members, uint16_t probe_flags) const {
   replication::RequestHeader header = make_header(replication::FrameType::kRelease);
-  for (const size_t index : MemberIndices(route_->get_all())) {
+  header.probe_flags = probe_flags;
+  for (const size_t index : MemberIndices(members)) {
     header.grant_id = route_->get_grant_id(index);
     replication::send_request(route_->get_channel(index).get_link(), header);
   }
@@ -73,6 +82,7 @@ void Ownership::mark_settled() {
   is_settled_ = true;
   advance_watermark();
   if (!has_ended_) state_.committed_versions.clear();
+  if (unreleased_members_.any()) schedule_watermark({}, 0);
   // Only a search ends a read-only route, and requests that succeed start none.
   if ((route_->get_read_only_replicas() & current_members_).any() && !FEDPOOL_PLANTED_BUG("keep_read_only_route"))
     state_.locator.search_config();
@@ -100,13 +110,23 @@ void Ownership::commit_write(UncommittedWrite& write) {
   advance_watermark();
 }
 
-bool Ownership::count_committed_blocks(uint64_t block_count) {
+void Ownership::schedule_watermark(MemberSet members, uint64_t block_count) {
+  unreleased_members_ |= members;
   unreleased_block_count_ += block_count;
-  if (unreleased_block_count_ < kMinReleasedBlockCount || !uncommitted_writes_.empty() || !is_settled_ || has_ended_) {
-    return false;
+  if (unreleased_block_count_ >= kMinReleasedBlockCount && uncommitted_writes_.empty() && is_settled_) {
+    send_watermark();
+  } else if (!watermark_timer_.is_pending()) {
+    watermark_timer_.start_after(kWatermarkDelay);
   }
+}
+
+void Ownership::send_watermark() {
+  if (!is_settled_) return;
+  send_release(unreleased_members_, replication::RequestHeader::kIdle);
+  // The watermark has not passed the committed writes above an uncommitted one.
+  if (!uncommitted_writes_.empty()) return;
+  unreleased_members_.reset();
   unreleased_block_count_ = 0;
-  return true;
 }
 
 bool Ownership::is_readable(Version version) const {

@@ -96,8 +96,9 @@ class Ownership : private RouteListener {
   [[nodiscard]] uint64_t get_write_count() const { return last_sequence_; }
   void mark_readable(UncommittedWrite& write);
   void commit_write(UncommittedWrite& write);
-  // Call after commit_write(). Returns whether the caller must send the watermark, because no other write will.
-  bool count_committed_blocks(uint64_t block_count);
+  // Call after commit_write(). Unless a further write carries the watermark, it is soon sent to `members`.
+  void schedule_watermark(MemberSet members, uint64_t block_count);
+  void send_watermark();
   // Whether a read may return `version`, which is of this epoch or settled.
   [[nodiscard]] bool is_readable(Version version) const;
   Condition& get_readable_condition() { return became_readable_; }
@@ -105,6 +106,7 @@ class Ownership : private RouteListener {
  private:
   void handle_route_change() override { end_epoch(); }
   void advance_watermark();
+  void send_release(MemberSet members, uint16_t probe_flags) const;
   void record_committed_versions();
 
   OwnerState& state_;
@@ -119,7 +121,10 @@ class Ownership : private RouteListener {
   bool has_full_member_ = false;
   bool has_delayed_rewrite_ = false;
   uint64_t last_sequence_ = 0;
+  // What was written since send_watermark().
   uint64_t unreleased_block_count_ = 0;
+  MemberSet unreleased_members_;
+  Timer watermark_timer_{get_runtime(), [this] { send_watermark(); }};
   IntrusiveList<UncommittedWrite> uncommitted_writes_;
   IntrusiveList<Wakeup> wakeups_;
   Wakeup became_readable_{*this};

@@ -67,9 +67,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     report_missed_quorum();
   }
   ownership_->commit_write(uncommitted_);
-  if (ownership_->count_committed_blocks(requests_.get_header().blocks.size())) {
-    send_probes(requests_.get_succeeded(), /*flags=*/0, replication::RequestHeader::kIdle);
-  }
+  ownership_->schedule_watermark(requests_.get_succeeded() | requests_.get_pending(), requests_.get_header().blocks.size());
   co_return absl::OkStatus();
 }
 
@@ -77,16 +75,11 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
 void QuorumWrite::report_missed_quorum() {
   if (std::exchange(has_reported_missed_quorum_, true)) return;
   ownership_->get_state().commit_state.mark_incomplete(get_version());
-  send_probes(requests_.get_succeeded(), replication::RequestHeader::kQuorumMissed, /*probe_flags=*/0);
-}
-
-// The replies are not needed.
-void QuorumWrite::send_probes(MemberSet members, uint8_t flags, uint16_t probe_flags) {
+  // The replies are not needed.
   replication::RequestHeader header = ownership_->make_header(replication::FrameType::kProbe);
-  header.flags |= flags;
-  header.probe_flags = probe_flags;
+  header.flags |= replication::RequestHeader::kQuorumMissed;
   header.blocks = requests_.get_header().blocks;
-  for (const size_t index : MemberIndices(members)) {
+  for (const size_t index : MemberIndices(requests_.get_succeeded())) {
     header.grant_id = route_.get_grant_id(index);
     replication::send_request(route_.get_channel(index).get_link(), header);
   }

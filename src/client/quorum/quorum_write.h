@@ -27,7 +27,6 @@ class QuorumWrite {
 
  private:
   void report_missed_quorum();
-  void send_probes(MemberSet members, uint8_t flags, uint16_t probe_flags);
   void send_requests(const HedgeTimer& timer, MemberSet late);
   void maybe_duplicate_requests(HedgeTimer& timer);
   [[nodiscard]] bool is_write_quorum_delayed(const HedgeTimer& timer) const;

@@ -250,6 +250,7 @@ void BlockIndex::add_blocks(ObjectId object_id, int64_t data_count, int64_t reta
   if (data_count == 0 && retained_count == 0 && uncommitted_count == 0) return;
   data_block_count_ += data_count;
   retained_block_count_ += retained_count;
+  uncommitted_block_count_ += uncommitted_count;
   GrantUsage& usage = usage_by_grant_[object_id.grant_id];
   usage.data_bytes += to_byte_count(data_count);
   usage.retained_bytes += to_byte_count(retained_count);

@@ -101,6 +101,7 @@ class BlockIndex {
   bool take_block_conflict() { return std::exchange(has_block_conflict_, false); }
   [[nodiscard]] uint64_t get_data_block_count() const { return data_block_count_; }
   [[nodiscard]] GrantUsage get_usage(GrantId grant_id) const;
+  [[nodiscard]] uint64_t get_uncommitted_block_count() const { return uncommitted_block_count_; }
   // These are not part of get_data_block_count().
   [[nodiscard]] uint64_t get_retained_block_count() const { return retained_block_count_; }
   [[nodiscard]] uint64_t get_garbage_block_count() const { return garbage_block_count_; }
@@ -167,6 +168,7 @@ class BlockIndex {
   uint64_t undo_bytes_ = 0;
   uint64_t data_block_count_ = 0;
   uint64_t retained_block_count_ = 0;
+  uint64_t uncommitted_block_count_ = 0;
   absl::btree_map<GrantId, GrantUsage> usage_by_grant_;  // Without zeros.
   uint64_t garbage_block_count_ = 0;
 };

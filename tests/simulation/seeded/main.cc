@@ -121,7 +121,8 @@ int main(int argument_count, char** arguments) {
                                                                {"lost_blocks", kLostBlocks},
                                                                {"late_volumes", kLateVolumes},
                                                                {"failed_writes", kFailedWrites},
-                                                               {"large_volumes", kLargeVolumes}};
+                                                               {"full_disks", kFullDisks},
+{"large_volumes", kLargeVolumes}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));

@@ -177,6 +177,14 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.prefill_request_blocks = 1;
       scenario.focused_faults = {"long_tail", "empty_disk", "old_disk", "shard_quorum_shift", "pause", "drain"};
       break;
+    case Focus::kFullDisks:
+      scenario.has_sold_out_undo_space = true;
+      scenario.prefill_request_blocks = 16;
+      for (PoolOptions& pool : scenario.pools) pool.volume_bytes = pool.capacity_bytes;
+      if (random.draw_bool(0.5)) break;
+      scenario.focused_faults = {"hidden_unacknowledged_writes", "shard_quorum_shift", "rack_isolation", "long_tail",
+                                 "gateway_crash_while_writing"};
+      break;
     case Focus::kSmallGroups:
       cluster.rack_count = 3;
       cluster.servers_per_rack = cluster.gateway_count = 1;

@@ -40,6 +40,7 @@ enum class Focus {
   kLostBlocks,      // The only intact copy of a block is silent, or no copy is intact.
   kLateVolumes,     // A volume is created while voters are silent, just before most racks are destroyed.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
+  kFullDisks,       // Full volumes with only the undo space of sold-out servers, and gateways that crash.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.
@@ -90,6 +91,8 @@ struct Scenario {
   double former_voter_probability = 0.02;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
   bool is_large_fleet = false;
+  // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
+  bool has_sold_out_undo_space = false;
   uint64_t min_device_bytes = 0;
   // If nonzero, every device is limited to it, so that a repair takes seconds.
   uint64_t device_bytes_per_second = 0;

@@ -240,6 +240,23 @@ TEST_F(StandbyData, TakesNoSpaceOfAnotherPool) {
   for (int pass = 0; pass < 2; ++pass) EXPECT_OK(fill_volume(cluster_, "other"));
 }
 
+// The next owner must store the last write again, on a bare majority.
+TEST_F(StandbyData, LeavesRoomToSettleTheLastNewBlockOfAnotherPool) {
+  const PoolId other_id = create_largest_pool();
+  ASSERT_FALSE(fill_volume(cluster_, "db").ok());
+  ASSERT_OK(fill_volume(cluster_, "other"));
+  const uint64_t block_count = cluster_.get_pool_status(other_id).target().capacity_bytes() / kBlockBytes;
+  SimulatedGateway& gateway = cluster_.get_gateways().front();
+  gateway.crash();
+  cluster_.get_servers().front().crash();
+  gateway.start();
+  for (uint64_t block = block_count - kMiB / kBlockBytes; block < block_count; ++block) {
+    const Result<Buffer> data = cluster_.run_task(gateway.read("other", kDefaultVolumeName, block * kBlockBytes, 1));
+    ASSERT_OK(data);
+    EXPECT_EQ(*data->data(), 7);
+  }
+}
+
 // The rack has no space for the third copies.
 TEST(FullStandbys, RefuseWritesUntilAServerArrives) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .hardware = {.device_bytes = 64 * kMiB}});

@@ -359,7 +359,7 @@ TEST_F(AbortedWrite, SealOfAMinorityBlocksNoWriteOfAlternatingGateways) {
   EXPECT_OK(*sealer.started_write_status);
 }
 
-TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
+TEST_F(AbortedWrite, FullHolderRetainsWhatTheAbortedWriteHasReplaced) {
   store_aborted_write(2);
   commit_config(replication::begin_move(config, make_members({0})));
   converge_shard();
@@ -374,7 +374,8 @@ TEST_F(AbortedWrite, FullHolderReleasesItsOtherVersionsFirst) {
   };
   for (uint32_t index = 0; write_filler(index, {1, 1}).ok(); ++index) continue;
   ASSERT_EQ(store.get_used_bytes(), store.get_capacity_bytes());
-  for (uint32_t index = 0; index < 100; ++index) ASSERT_OK(write_filler(index, {1, 2}));
+  uint32_t index = 0;
+  while (write_filler(index, {1, 2}).ok()) ASSERT_LE(++index, store::kUndoSpareBlocks);
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
 }
 
@@ -538,20 +539,6 @@ TEST_F(KnownIssue, FailedWriteInALongTailHidesItsBlock) {
   }
   abort_write(1);
   for (const size_t index : {2, 3}) stop_server(index);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(add_gateway(), kBlock), 1), "Which is: -1");
-}
-
-TEST_F(KnownIssue, FullReplicaHidesANewBlock) {
-  create_shard(3, 1);
-  store::Store& store = *servers[2].instance->store;
-  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 7));
-  store::BlockWrite filler{{GrantId{}, volume_id}, {0, 1}, {1, 1}, data, compute_block_checksums(data)};
-  while (simulation.run_task(store.write_blocks(filler)).ok())
-    filler.blocks = {filler.blocks.end, filler.blocks.end + 1};
-  Gateway& writer = add_gateway();
-  ASSERT_OK(write_blocks(writer, kBlock, 1));
-  writer.process.pause();
-  stop_server(0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(add_gateway(), kBlock), 1), "Which is: -1");
 }
 

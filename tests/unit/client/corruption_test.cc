@@ -105,6 +105,7 @@ TEST_F(Corruption, MoveEndsAlthoughEveryCopyOfABlockIsCorrupt) {
 TEST_F(Corruption, RepairCopiesTheOtherBlocksWhileAnUnsettledBlockWaitsForAReplica) {
   Gateway& gateway = fill_shard(2);
   ASSERT_OK(write_blocks(gateway, kCorruptBlock, 3));
+  gateway.process.pause();  // Before it sends its watermark.
   simulation.advance_time(5s);
   servers[1].process.pause();
   corrupt_blocks(0, 3);
@@ -114,6 +115,7 @@ TEST_F(Corruption, RepairCopiesTheOtherBlocksWhileAnUnsettledBlockWaitsForARepli
   servers[1].process.resume();
   converge_shard();
   stop_server(1);
+  gateway.process.resume();
   EXPECT_EQ(read_block(gateway, kCorruptBlock), 3);
 }
 

@@ -250,6 +250,8 @@ TEST_F(DiskBacklog, WriteDoesNotTimeOutWhileAcknowledgedOnesComplete) {
   Gateway& gateway = add_gateway();
   ASSERT_OK(write_blocks(gateway, 0, 1));
   servers[2].device.get_options().min_latency = servers[2].device.get_options().max_latency = 1s;
+  // The undo space of a smaller grant would bound the backlog.
+  servers[2].instance->host->add_replica(PoolId{config.pool_id()}, servers[2].grant_id, kGiB);
   for (uint64_t index = 0; index < 3000; ++index) ASSERT_OK(write_blocks(gateway, index % 100 * 4, 2, 4));
   stop_server(3);
   const TimePoint start_time = simulation.get_time();

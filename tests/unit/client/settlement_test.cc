@@ -57,7 +57,8 @@ class SettlementTest : public ShardFixture {
     Gateway& writer = fill_shard(copies, copies == 2 ? 1 : 0);
     cut_links(writer, {2});
     start_write(writer, kDeferredBlock, 2);
-    simulation.advance_time(1s);
+    // An acknowledged write must stay above the watermark.
+    std::ignore = simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 1s, 1ms);
     if (copies == 2) {
       ASSERT_EQ(writer.started_write_status, absl::OkStatus());
     } else {

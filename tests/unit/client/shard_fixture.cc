@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "client/cluster_catalog.h"
+#include "market/bid.h"
 #include "rpc/endpoint_factory.h"
 
 namespace fedpool::client {

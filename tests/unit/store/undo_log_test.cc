@@ -179,7 +179,7 @@ TEST_F(UndoLogTest, FullIndexRefusesEachPriorityBeforeTheNextAndReleasesNothing)
       status = write_reversibly(std::move(block_write));
       write_count += status.ok() ? 1 : 0;
     }
-    EXPECT_THAT(status, has_error(absl::StatusCode::kResourceExhausted, "index is full"));
+    EXPECT_THAT(status, simulation::has_error(absl::StatusCode::kResourceExhausted, "index is full"));
     EXPECT_GT(write_count, earlier_count * 19 / 10);
     EXPECT_EQ(store->list_reversible_writes(kObject).size(), write_count);
   }

@@ -26,6 +26,7 @@ class QuorumWrite {
   [[nodiscard]] bool may_be_stored() const { return !requests_.is_refused_by_all(); }
 
  private:
+  [[nodiscard]] bool sync_host_records();
   void report_missed_quorum();
   void send_requests(const HedgeTimer& timer, MemberSet late);
   void maybe_duplicate_requests(HedgeTimer& timer);
@@ -42,6 +43,7 @@ class QuorumWrite {
   UncommittedWrite uncommitted_;
   Ownership::Wakeup wakeup_;
   MemberRequests requests_;
+  std::unique_ptr<MemberRequests> record_syncs_;
   bool has_reported_missed_quorum_ = false;
 };
 

@@ -93,6 +93,8 @@ struct Scenario {
   bool is_large_fleet = false;
   // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
   bool has_sold_out_undo_space = false;
+  // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.
+  bool trusts_host_records = false;
   uint64_t min_device_bytes = 0;
   // If nonzero, every device is limited to it, so that a repair takes seconds.
   uint64_t device_bytes_per_second = 0;

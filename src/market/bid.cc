@@ -260,7 +260,8 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
   if (bid.free_grant_count() <= 0) return Rejection::kGrantCount;
   if (bid.is_metadata_full() || (bid.is_metadata_scarce() && !is_repair)) return Rejection::kMetadata;
   if (grant.is_standby()) return Rejection::kNone;
-  if (bid.granted_bytes() + grant.capacity_bytes() > get_capacity_limit(bid, is_repair && grant.may_borrow_capacity())) {
+  if (bid.granted_bytes() + grant.capacity_bytes() >
+      get_capacity_limit(bid, is_repair && grant.may_borrow_capacity())) {
     return Rejection::kCapacity;
   }
 

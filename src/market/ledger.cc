@@ -85,7 +85,8 @@ Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Sha
   bid_.set_sellable_bytes(static_cast<uint64_t>(static_cast<double>(block_count) * (1 - kCapacityReserve)) *
                           kBlockBytes);
   bid_.set_lendable_bytes(
-      static_cast<uint64_t>(static_cast<double>(block_count) * (kCapacityReserve - kStandbyReserve - kUndoAllowance)) * kBlockBytes);
+      static_cast<uint64_t>(static_cast<double>(block_count) * (kCapacityReserve - kStandbyReserve - kUndoAllowance)) *
+      kBlockBytes);
   bid_.set_sellable_iops(std::floor(device_iops * (1 - kIopsReserve)));
   bid_.set_device_iops(device_iops);
   bid_.set_device_latency_us(options.profile.latency / 1us);

@@ -117,15 +117,17 @@ SpaceBudget::Totals SpaceBudget::compute_totals(WritePriority priority) const {
 
 bool SpaceBudget::fits_shared_space(WritePriority priority) const {
   const Totals totals = compute_totals(priority);
-  const uint64_t free_bytes =
-      FEDPOOL_TEST_SWITCH("sold_out_undo_space") ? 0 : subtract_saturating(totals.ungranted_bytes, totals.standby_bytes);
+  const uint64_t free_bytes = FEDPOOL_TEST_SWITCH("sold_out_undo_space")
+                                  ? 0
+                                  : subtract_saturating(totals.ungranted_bytes, totals.standby_bytes);
   return totals.shared_undo_bytes <= free_bytes + store::kUndoSpareBlocks * kBlockBytes;
 }
 
 Task<GrantUsage> SpaceBudget::compute_growth(const store::BlockWrite& write) {
   GrantUsage growth{write.data.size(), 0, write.is_reversible ? write.data.size() : 0};
   // If the index cannot be read, all blocks count as new.
-  const Result<ExtentList> extents = co_await store_.read_extents(write.object_id, write.blocks, {}, write.blocks.size());
+  const Result<ExtentList> extents =
+      co_await store_.read_extents(write.object_id, write.blocks, {}, write.blocks.size());
   for (const Extent& extent : extents.value_or(ExtentList())) {
     const uint64_t byte_count = extent.blocks.size() * kBlockBytes;
     if (extent.is_zero && extent.version < write.version) continue;

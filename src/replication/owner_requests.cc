@@ -127,8 +127,9 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
     co_return ReplyStatus::kUnavailable;
   }
   if (member.is_former_member()) co_return ReplyStatus::kOverloaded;
-  store::BlockWrite write{member.get_object_id(header.volume_id), header.blocks, header.version,
-                          std::move(request.data), std::move(request.checksums), header.watermark};
+  store::BlockWrite write{
+      member.get_object_id(header.volume_id), header.blocks,   header.version, std::move(request.data),
+      std::move(request.checksums),           header.watermark};
   write.is_reversible = true;
   write.priority = get_write_priority(header);
   // The reservation covers all pieces, so that a refused write leaves nothing behind.

@@ -51,7 +51,7 @@ struct RequestHeader {
   static constexpr uint16_t kStoredVersions = 2;  // The reply includes the aborted writes.
   static constexpr uint16_t kPriorVersions = 4;   // Also in a read: the reply skips the writes from `version` on.
   static constexpr uint16_t kSyncHostRecord = 8;  // The reply is empty, and follows MemberContext::sync_host_record.
-  static constexpr uint16_t kRewrite = 16;  // In a write: it stores an uncommitted or void version again.
+  static constexpr uint16_t kRewrite = 16;        // In a write: it stores an uncommitted or void version again.
 
   FrameType type{};
   uint8_t flags = 0;

@@ -66,7 +66,7 @@ Result<Growth> admit_write(const WriteRecord& write, const StoreState& state, co
                     to_byte_count(used_blocks), to_byte_count(new_blocks), to_byte_count(geometry.capacity_blocks)));
   }
   const uint64_t retained_blocks = state.index.get_retained_block_count();
-  const uint64_t occupied_blocks = 
+  const uint64_t occupied_blocks =
       write.has_data() ? count_occupied_blocks(write, state.index.get_object(write.object_id).undo_log) : 0;
   const uint64_t rewrite_count = static_cast<uint64_t>(write.priority) - 1;
   const uint64_t headroom_blocks = rewrite_count * (state.index.get_uncommitted_block_count() + occupied_blocks);

@@ -29,8 +29,9 @@ EpochController::EpochController(ShardLocator& locator, VolumeId volume_id)
 }
 
 EpochController::~EpochController() {
- if (ownership_) ownership_->send_watermark();
- state_.gateway.router.remove_owner(state_.owner_id); }
+  if (ownership_) ownership_->send_watermark();
+  state_.gateway.router.remove_owner(state_.owner_id);
+}
 
 Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoint deadline, bool is_write,
                                                                         bool will_extend) {

@@ -69,7 +69,8 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     report_missed_quorum();
   }
   ownership_->commit_write(uncommitted_);
-  ownership_->schedule_watermark(requests_.get_succeeded() | requests_.get_pending(), requests_.get_header().blocks.size());
+  ownership_->schedule_watermark(requests_.get_succeeded() | requests_.get_pending(),
+                                 requests_.get_header().blocks.size());
   co_return absl::OkStatus();
 }
 

@@ -236,7 +236,8 @@ Task<Result<uint64_t>> MemberAgent::record_layout(proto::ShardConfig config, Vol
 
 void MemberAgent::admit_grant(const proto::Grant& grant) {
   const PoolId pool_id{grant.pool_id()};
-  context_.replica_host.add_replica(pool_id, GrantId{grant.grant_id()}, grant.is_standby() ? 0 : grant.capacity_bytes());
+  context_.replica_host.add_replica(pool_id, GrantId{grant.grant_id()},
+                                    grant.is_standby() ? 0 : grant.capacity_bytes());
   pools_.try_emplace(pool_id, context_, pool_id).first->second.add_grant(GrantId{grant.grant_id()});
 }
 

@@ -25,7 +25,7 @@ struct WriteRecord {
   BlockChecksums checksums;   // See KeyedChecksum. Empty for zeros.
   StoredExtentList previous;  // What `blocks` held before, without checksums.
   bool is_reversible = false;
-  BlockChecksums previous_checksums;  // Of the data blocks in `previous`, if the write is reversible.
+  BlockChecksums previous_checksums;                  // Of the data blocks in `previous`, if the write is reversible.
   WritePriority priority = WritePriority::kRecovery;  // Not part of the encoding.
 
   [[nodiscard]] bool has_data() const { return !checksums.empty(); }

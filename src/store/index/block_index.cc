@@ -179,7 +179,8 @@ bool BlockIndex::apply_record(const WriteRecord& record, std::vector<BlockRun>& 
   const RecordEffect effect = compute_effect(record);
   Object& object = edit_object(record.object_id);
   if (record.is_reversible) {
-    for (UndoRecord& undo_record : make_undo_records(record)) add_undo_entry(record.object_id, object, {std::move(undo_record)});
+    for (UndoRecord& undo_record : make_undo_records(record))
+      add_undo_entry(record.object_id, object, {std::move(undo_record)});
   } else {
     for (const StoredExtent& extent : effect.removed) free_run(extent.get_run(), freed_runs);
   }
@@ -212,7 +213,8 @@ bool BlockIndex::retain_late_extent(Object& object, const WriteRecord& record, c
   return true;
 }
 
-void BlockIndex::release_versions(ObjectId object_id, Object& object, VersionRange versions, std::vector<BlockRun>& freed_runs) {
+void BlockIndex::release_versions(ObjectId object_id, Object& object, VersionRange versions,
+                                  std::vector<BlockRun>& freed_runs) {
   const std::span<const UndoEntry> entries = object.undo_log.get_entries(versions);
   if (entries.empty()) return;
   for (const UndoEntry& entry : entries) {
@@ -229,8 +231,8 @@ void BlockIndex::release_versions(ObjectId object_id, Object& object, VersionRan
 
 bool BlockIndex::apply_record(const ReleaseRecord& record, std::vector<BlockRun>& freed_runs) {
   if (objects_.contains(record.object_id)) {
- release_versions(record.object_id, edit_object(record.object_id), record.versions, freed_runs);
-}
+    release_versions(record.object_id, edit_object(record.object_id), record.versions, freed_runs);
+  }
   return true;
 }
 
@@ -287,8 +289,7 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
   const LeafDirectory::SlotList slots{
       add_leaf(record.object_id, record.blocks.begin, extent.is_erasure() ? Leaf() : make_leaf({&extent, 1}))};
   LeafDirectory::SlotList replaced = object.leaves.replace_leaves(record.blocks, slots);
-  add_blocks(record.object_id,
-                  static_cast<int64_t>(object.leaves.get_summary().data_block_count - old_block_count));
+  add_blocks(record.object_id, static_cast<int64_t>(object.leaves.get_summary().data_block_count - old_block_count));
   if (record.is_reversible) {
     add_undo_entry(record.object_id, object, {{record.version, record.blocks}, std::move(replaced)});
   } else {

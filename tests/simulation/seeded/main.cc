@@ -122,7 +122,7 @@ int main(int argument_count, char** arguments) {
                                                                {"late_volumes", kLateVolumes},
                                                                {"failed_writes", kFailedWrites},
                                                                {"full_disks", kFullDisks},
-{"large_volumes", kLargeVolumes}};
+                                                               {"large_volumes", kLargeVolumes}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")
       ->transform(CLI::CheckedTransformer(focus_by_name));
   app.add_option("--planted-bug", planted_bug, "Enable a bug")->check(CLI::IsMember(test_hooks::get_planted_bugs()));

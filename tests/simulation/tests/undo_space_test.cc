@@ -41,7 +41,8 @@ class SoldOutFleet : public testing::TestWithParam<std::tuple<uint64_t, uint64_t
     ASSERT_OK(cluster_.run_task(gateway.read("db", kDefaultVolumeName, 0, volume_bytes_)));
     const PartitionId partition =
         cluster_.get_network().partition({&gateway.get_process()}, {&cluster_.get_servers()[2].get_process()});
-    gateway.get_tasks().spawn([=, this]() -> Task<> { (co_await write_volume(gateway_index, "db", value)).IgnoreError(); });
+    gateway.get_tasks().spawn(
+        [=, this]() -> Task<> { (co_await write_volume(gateway_index, "db", value)).IgnoreError(); });
     cluster_.advance_time(cluster_.get_simulation().draw_duration(1ms, 400ms));
     gateway.crash();
     cluster_.get_network().heal(partition);
@@ -73,7 +74,8 @@ class SoldOutFleet : public testing::TestWithParam<std::tuple<uint64_t, uint64_t
 };
 
 INSTANTIATE_TEST_SUITE_P(DiskSizes, SoldOutFleet,
-                         testing::Combine(testing::Values(16 * kMiB, 64 * kMiB, 500 * kGiB, 15 * kTiB), testing::Values(1)));
+                         testing::Combine(testing::Values(16 * kMiB, 64 * kMiB, 500 * kGiB, 15 * kTiB),
+                                          testing::Values(1)));
 
 TEST_P(SoldOutFleet, CompletesDeepQueuesOfOverwritesAndThenRetainsNothing) {
   Status other_status = absl::UnknownError("running");

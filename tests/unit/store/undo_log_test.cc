@@ -158,7 +158,8 @@ TEST_F(UndoLogTest, CountsTheUsageOfEachGrantAcrossRestarts) {
   for (uint64_t block = 0; block < 2000; ++block) ASSERT_OK(write(make_write({block, block + 1}, {1, block + 1})));
   ASSERT_OK(write_reversibly(make_write({1998, 2003}, kFirst)));
   ASSERT_OK(write_reversibly(make_zero_write({0, 1500}, kSecond)));
-  const GrantUsage expected{503 * kBlockBytes, 1502 * kBlockBytes, store->get_usage(kObject.grant_id).uncommitted_bytes};
+  const GrantUsage expected{503 * kBlockBytes, 1502 * kBlockBytes,
+                            store->get_usage(kObject.grant_id).uncommitted_bytes};
   EXPECT_GE(expected.uncommitted_bytes, 5 * kBlockBytes);
   EXPECT_EQ(store->get_usage(kObject.grant_id), expected);
   restart_from_checkpoint();

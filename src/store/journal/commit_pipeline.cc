@@ -211,10 +211,9 @@ bool CommitPipeline::admit_change(Commit& commit) {
   const uint64_t max_block_count = growth->data_blocks >= kMinBulkWriteBlocks ? max_bulk_blocks : kMaxCommitBlocks;
   if (commit.growth.data_blocks > 0 && block_count > max_block_count) return false;
   if (!prepare_blocks(block_count)) {
-    if (reclaimer_.has_deferred_frees() || !state_.index.get_garbage().empty() || get_cache().get_home_count() > 0) {
-      return false;
-    }
-    // Release 0.4.1 let retained blocks take the spare ones.
+    // Blocks become free with later commits, unless release 0.4.1 has let retained blocks take the spare ones.
+    const uint64_t occupied_blocks = state_.index.get_data_block_count() + state_.index.get_retained_block_count();
+    if (occupied_blocks <= geometry_.capacity_blocks + kUndoSpareBlocks) return false;
     return handle_refusal(commit, absl::ResourceExhaustedError("retained blocks fill the device"));
   }
 

@@ -13,9 +13,9 @@ namespace fedpool::market {
 // The fraction of the advertised capacity that is not sold. It has the two parts below, and the rest is for repairs.
 inline constexpr double kCapacityReserve = 0.02;
 // What stays free for standbys beside the data that they already store.
-inline constexpr double kStandbyReserve = 0.005;
-// Each replica grant includes this fraction of its capacity for retained blocks. That is two stripes of a large volume.
-inline constexpr double kUndoAllowance = 0.005;
+inline constexpr double kStandbyReserve = 0.0025;
+// Each replica grant includes this fraction of its capacity for retained blocks.
+inline constexpr double kUndoAllowance = 0.0025;
 
 enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kMetadata, kCapacity, kIops, kLatency, kStaleBid };
 

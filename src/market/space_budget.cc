@@ -11,10 +11,10 @@ namespace {
 using store::GrantUsage;
 using store::WritePriority;
 
-// Each grant can retain its oldest write and the rewrite of it, even if its allowance is smaller than two stripes.
-// Otherwise servers could admit the oldest writes of different shards, and none would reach a quorum. No space is set
-// aside for this, which matters only on a full disk that is too small for real use; see journal/reserved-space.md.
-constexpr uint64_t kOldestWriteBytes = 2 * 64 * kKiB;
+// Returns twice the largest stripe of a grant. Beyond its allowance, a grant may retain that much for its oldest write
+// and the rewrite of it. Otherwise servers could admit the oldest writes of different shards, and none would reach a
+// quorum. No space is set aside for it, because the allowance of a grant of 800 MiB already holds as much.
+uint64_t get_oldest_write_bytes(uint64_t own_bytes) { return 2 * std::clamp(own_bytes / 400, 64 * kKiB, kMiB); }
 
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -28,7 +28,7 @@ void add_usage(GrantUsage& total, const GrantUsage& usage, int sign = 1) {
 uint64_t compute_excess_bytes(const GrantUsage& usage, uint64_t own_bytes, WritePriority priority) {
   const uint64_t undo_bytes = usage.retained_bytes + (static_cast<uint64_t>(priority) - 1) * usage.uncommitted_bytes;
   return subtract_saturating(undo_bytes + (own_bytes == 0 ? 0 : usage.data_bytes),
-                             own_bytes + (priority == WritePriority::kPipelined ? 0 : kOldestWriteBytes));
+                             own_bytes + (priority == WritePriority::kPipelined ? 0 : get_oldest_write_bytes(own_bytes)));
 }
 
 }  // namespace

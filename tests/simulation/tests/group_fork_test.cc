@@ -275,7 +275,8 @@ TEST_P(RecreatedGroupSearch, FindsAReplicaThatNoRosterNames) {
   };
   while (known_servers.contains(get_replica(2))) {
     const SimulatedServer* replica = get_replica(2);
-    ASSERT_OK(set_drain(cluster, *get_replica(0)));
+    // A new manager would send its roster to every member.
+    ASSERT_OK(set_drain(cluster, *get_replica(get_replica(0) == list_voters(cluster, pool_id).front() ? 1 : 0)));
     ASSERT_TRUE(cluster.wait_until([&] { return get_replica(2) != replica; }, 20s));
     cluster.advance_time(2s);
     for (const SimulatedServer* voter : list_voters(cluster, pool_id)) known_servers.insert(voter);

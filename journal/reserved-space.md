@@ -1,0 +1,63 @@
+# Reserved space
+
+## Problem
+
+Sixteen [bug entries](bugs/space_accounting) had one cause: space that no grant or reserve covered. Two shortcuts hid that.
+
+- A store without free blocks or index space released its largest undo log, or stored the write irreversibly. A failed write could
+  then hide its block, or take effect after later reads.
+- Standbys could use a tenth of a store that was sold but not filled, and a repair could take the space of their data. Other pools got
+  `ENOSPC` within their capacity, and repairs stalled: in 9 of 24 simulated runs that filled a server to 92%.
+
+Both are deleted, with the lock that made backfills serial. [space.md](../docs/internals/space.md) has the present rules.
+
+## Undo space
+
+Plain back-pressure deadlocks. The watermark that frees the space waits for the refused write, and after a crash of the gateway, the
+settlement needs space to store the tail again.
+
+| Option | Verdict |
+|---|---|
+| One reserve, half of it only for rewrites and the write just above the watermark | The design's proposal. Crashed gateways each leave such a write, and can thus fill the half that their own rewrites need. Not built. |
+| Count retained blocks | Not enough: a write of a new block retains nothing, but its rewrite does. The store also counts the *uncommitted* blocks. |
+| A rewrite shares the blocks of the version that it repeats | It would need no space at all, but a reference count and a new record. Worth doing with snapshots, which need both. |
+| **The uncommitted writes must fit four times, twice or once** | Chosen. One factor serves the allowance, the shared space, the free blocks and the index. |
+
+The first version gave each grant 0.5%, and the small grants a shared reserve. `SoldOutFleet` showed two failures, on disks of 16
+and 64 MiB:
+
+- The oldest writes of a crashed gateway, one per shard, filled the reserve, and another pool could not write.
+- **Servers deadlocked each other.** The reserve held three oldest writes. Each server admitted those of other shards, so none reached a
+  quorum. The design's rules do not prevent that: progress needs space per grant, not per server.
+
+So a grant may always retain its oldest write and its rewrite, and the shared reserve is gone. Setting that aside would take 10% of a
+disk of 64 MiB with 50 grants, so it is only backed by the unsold 2%. That suffices from 320 MiB.
+
+Without the idle watermark, the last write of each shard stayed uncommitted for good, and two `StandbyData` tests timed out. It is a
+release frame without a reply, so that a member applies it also after a change of the config. It costs one frame per member for
+a write that no other follows within 100 ms. The release joins the confirming journal write that follows within 250 ms.
+
+## The reserve
+
+The sellable 98% could not change, because sold disks must keep their grants. Taking the allowances (0.5%) from the 1.5% that repairs
+may borrow failed `Packing.MixedFleetsSellTheirTargetsAndAbsorbARackFailure`: 12 and 28 replicas of a lost rack found no place or fewer
+IOPS. The allowances and the standby reserve now have 0.25% each. Since no repair takes the space of standby data, that reserve is in
+addition to the data, where the former 0.5% included it.
+
+A repair that fits its rack still ends. The standby data of a shard is at most its size, so the next repair fits whenever all of them and
+one shard do, and each one that ends frees its standby's data. `ConcurrentBackfills.EndAlthoughWritesOutrunThem` fills a server to 94%.
+
+## Cost
+
+Simulated with `slo_benchmark`. The seed also draws the failed server, so the runs of `three_racks` are paired by the lower bound of the
+repair time, which follows that server's data. The later runs had 0.5% for both the allowances and the standby reserve.
+
+| Scenario | Before | After |
+|---|---|---|
+| `busy_repair`: attainment; time to full redundancy | 100%; 29.6 s | 100%; 28.7 s |
+| `three_racks`, the repair fits | 100% | 100% |
+| `three_racks`, it does not fit, bound 2.0 s | 97.5% | 85.8% |
+| `three_racks`, it does not fit, bound 2.85 s | 80.8% | 60.0% |
+
+Where the repair does not fit, writes failed before too (longest request 27 to 29 s), but later: these disks are only a third full, and
+standbys used the rest. No reserve replaces that, short of selling under 90%. Such a pool is degraded, and its rack needs a server.

@@ -27,8 +27,9 @@ void add_usage(GrantUsage& total, const GrantUsage& usage, int sign = 1) {
 // Returns the undo space that `usage` needs beyond `own_bytes`. The data of a standby has its own limit.
 uint64_t compute_excess_bytes(const GrantUsage& usage, uint64_t own_bytes, WritePriority priority) {
   const uint64_t undo_bytes = usage.retained_bytes + (static_cast<uint64_t>(priority) - 1) * usage.uncommitted_bytes;
-  return subtract_saturating(undo_bytes + (own_bytes == 0 ? 0 : usage.data_bytes),
-                             own_bytes + (priority == WritePriority::kPipelined ? 0 : get_oldest_write_bytes(own_bytes)));
+  return subtract_saturating(
+      undo_bytes + (own_bytes == 0 ? 0 : usage.data_bytes),
+      own_bytes + (priority == WritePriority::kPipelined ? 0 : get_oldest_write_bytes(own_bytes)));
 }
 
 }  // namespace

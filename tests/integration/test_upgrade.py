@@ -110,7 +110,10 @@ def test_upgrade_steps_move_no_replica_and_keep_credentials(previous_fleet: Flee
     credential_path.touch(0o600)
     credential_path.write_text(fleet.cli.run("gateway", "credential", "host-7"))
     fleet.add_gateway("host-7", secret_file=credential_path)
-    export_names = [fleet.create_volume(f"copies-{copies}", "8MiB", copies=copies) for copies in (1, 2, 3)]
+    for copies in (1, 2, 3):
+        fleet.create_volume(f"copies-{copies}", "8MiB", copies=copies)
+    export_names = [volume["export"] for volume in fleet.cli.run_json("volume", "list")]
+    assert len(export_names) == 3
     for export_name in export_names:
         fill_range(fleet.connect_volume(export_name, "host-7"), 1)
     members_by_pool = {name: pool["members"] for name, pool in fleet.cli.list_pools().items()}

@@ -208,6 +208,22 @@ class ReachableFleet {
   std::vector<const SimulatedServer*> damaged_servers_;
 };
 
+bool is_disk_erased(const RunContext& context, const proto::ShardMember& member) {
+  const SimulatedServer& server = context.control_plane.get_server(member.server());
+  return context.erased_server_names.contains(server.get_name()) && server.is_serving() &&
+         server.get_instance()->get_ref().server_id() != member.server().server_id();
+}
+
+// Whether erased disks are a majority of the replicas in a shard of a scratch pool, and so block its deletion.
+bool does_erased_disk_block_deletion(const RunContext& context, const SimulatedServer& voter, PoolId pool_id) {
+  if (context.pools.contains(pool_id)) return false;
+  const proto::PoolLayout layout = voter.get_instance()->get_pool_layout(pool_id).value_or(proto::PoolLayout());
+  return std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& config) {
+    return 2 * std::ranges::count_if(config.replicas(), std::bind_front(is_disk_erased, std::cref(context))) >
+           config.replicas_size();
+  });
+}
+
 // Whether the scenario has erased one voter of the shard and destroyed others, so that the rest are no majority.
 bool does_erased_disk_block_repair(const RunContext& context, const proto::ShardConfig& config) {
   const MemberField voters = list_voters(config);
@@ -217,8 +233,7 @@ bool does_erased_disk_block_repair(const RunContext& context, const proto::Shard
     const SimulatedServer& server = context.control_plane.get_server(voter.server());
     if (context.removed_server_names.contains(server.get_name())) {
       ++destroyed_count;
-    } else if (context.erased_server_names.contains(server.get_name()) && server.is_serving() &&
-               server.get_instance()->get_ref().server_id() != voter.server().server_id()) {
+    } else if (is_disk_erased(context, voter)) {
       ++erased_count;
     }
   }
@@ -312,6 +327,10 @@ OperatorStep find_permitted_operator_step(RunContext& context) {
   for (const consensus::GroupId group_id : context.cluster.get_log_monitor().list_groups()) {
     if (std::ranges::any_of(context.list_servers(), [&](auto* server) { return server->find_group(group_id); })) {
       step = std::max(step, fleet.find_step_for_election(group_id));
+    }
+    const SimulatedServer* leader = context.cluster.find_leader(group_id);
+    if (leader != nullptr && does_erased_disk_block_deletion(context, *leader, PoolId{to_number(group_id)})) {
+      step = std::max(step, OperatorStep::kRemoval);
     }
   }
   for (const auto& [pool_id, pool] : context.pools) {

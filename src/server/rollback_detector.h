@@ -19,7 +19,7 @@ class RollbackDetector {
     std::shared_ptr<Device> host_record_device;  // May be null.
   };
 
-  // `store` must not commit after this object is destroyed.
+  // `store` must outlive this object, but complete no commit after it is destroyed.
   RollbackDetector(Runtime& runtime, store::Store& store, Options options);
 
   // Call before any other change of the store.

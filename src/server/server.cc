@@ -317,7 +317,6 @@ class StorageServer final : public Server {
   Incarnation incarnation_;
   proto::ServerRef ref_;
   uint64_t published_used_bytes_ = 0;
-  std::optional<RollbackDetector> detector_;  // Outlives the store, which writes to its memory.
   std::string secondary_secret_peer_;
   std::vector<rpc::SecretKey> reviewed_keys_;  // The keys for which secondary_secret_peer_ was determined.
   ServerAccessPolicy access_policy_{
@@ -325,6 +324,7 @@ class StorageServer final : public Server {
       [this](PoolId pool_id) { return get_pool_name(pool_id); }};
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;
+  std::optional<RollbackDetector> detector_;
   bool is_first_start_ = false;
   std::unique_ptr<rpc::Endpoint> endpoint_;
   std::unique_ptr<replication::ReplicaHost> replica_host_;

@@ -111,6 +111,7 @@ proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks) {
     sum.set_slow_count(sum.slow_count() + rack.slow_count());
     sum.set_stalled_count(sum.stalled_count() + rack.stalled_count());
     sum.set_cloned_count(sum.cloned_count() + rack.cloned_count());
+    sum.set_no_host_record_count(sum.no_host_record_count() + rack.no_host_record_count());
     sum.set_maintenance_count(sum.maintenance_count() + rack.maintenance_count());
     sum.set_maintenance_down_count(sum.maintenance_down_count() + rack.maintenance_down_count());
     sum.set_advertised_capacity_bytes(sum.advertised_capacity_bytes() + rack.advertised_capacity_bytes());

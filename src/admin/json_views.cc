@@ -25,6 +25,7 @@ Json make_state_counts(const StateCounts& counts) { return Json::object_t(counts
 
 Json make_rack_totals(const proto::RackSummary& rack) {
   return {{"server_counts", make_state_counts(count_servers_by_state(rack))},
+          {"no_host_record_count", rack.no_host_record_count()},
           {"advertised", make_resources(rack.advertised_capacity_bytes(), rack.advertised_iops())},
           {"usable", make_resources(get_usable_bytes(rack), get_usable_iops(rack))},
           {"granted", make_resources(rack.granted_capacity_bytes(), rack.granted_iops())},

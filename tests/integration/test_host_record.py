@@ -204,6 +204,7 @@ def test_status_warns_of_a_directory_that_cannot_be_created(loopback_fleet: Flee
         "the warning",
     )
     assert fleet.cli.list_servers()["r1s0"]["has_host_record"] is False
+    assert fleet.cli.run_json("cluster", "status")["no_host_record_count"] == 1
     assert set(count_versions(create_filled_volume(fleet))) == {1}
     del fleet.nodes["r1s0"].flags["host_record_dir"]
     fleet.restart_processes("r1s0")

@@ -543,6 +543,7 @@ components:
       properties:
         name: {type: string}
         server_counts: {$ref: "#/components/schemas/Counts"}
+        no_host_record_count: {type: integer, description: "Running servers that cannot keep their host record."}
         advertised: {$ref: "#/components/schemas/Resources"}
         usable: {$ref: "#/components/schemas/Resources"}
         granted: {$ref: "#/components/schemas/Resources"}
@@ -559,6 +560,7 @@ components:
       required: [server_counts, advertised, granted, used_bytes, pool_counts, largest_rack_loss, racks, pools]
       properties:
         server_counts: {$ref: "#/components/schemas/Counts"}
+        no_host_record_count: {type: integer, description: "Running servers that cannot keep their host record."}
         advertised: {$ref: "#/components/schemas/Resources"}
         usable: {$ref: "#/components/schemas/Resources"}
         granted: {$ref: "#/components/schemas/Resources"}

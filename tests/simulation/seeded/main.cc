@@ -121,6 +121,7 @@ int main(int argument_count, char** arguments) {
                                                                {"lost_blocks", kLostBlocks},
                                                                {"late_volumes", kLateVolumes},
                                                                {"failed_writes", kFailedWrites},
+                                                               {"full_disks", kFullDisks},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};

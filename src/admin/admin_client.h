@@ -66,8 +66,8 @@ struct PoolCreationOptions {
 
 struct PoolCreation {
   CreateOutcome outcome{};
-  std::string warning;                    // Empty if there is none.
-  std::optional<uint64_t> fitting_count;  // After a dry run, an estimate of how many such pools fit.
+  std::string warning;                       // Empty if there is none.
+  std::optional<uint64_t> fitting_count;     // After a dry run, an estimate of how many such pools fit.
   uint64_t fitting_count_with_headroom = 0;  // How many of those leave the headroom for the loss of a rack.
 };
 
@@ -134,7 +134,8 @@ class AdminClient {
   // Returns once the grants are held. Holds nothing on failure: kResourceExhausted names the shortfall, and
   // kAlreadyExists means that the pool exists with another target.
   Task<Result<CreateOutcome>> create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run = false);
-  Task<Result<PoolCreation>> create_and_assess_pool(std::string pool_name, proto::PoolTarget target, PoolCreationOptions options);
+  Task<Result<PoolCreation>> create_and_assess_pool(std::string pool_name, proto::PoolTarget target,
+                                                    PoolCreationOptions options);
   // Returns the new target once it is committed.
   Task<Result<proto::PoolTarget>> set_pool_target(std::string pool_name, TargetChange change,
                                                   std::string* warning = nullptr);

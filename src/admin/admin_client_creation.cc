@@ -57,7 +57,8 @@ Task<Result<PoolCreation>> AdminClient::create_and_assess_pool(std::string pool_
   creation.fitting_count = std::max<uint64_t>(*pool_count, 1);
   const auto counts = boost::irange<uint64_t>(1, *creation.fitting_count + 1);
   const auto has_headroom = [&](uint64_t count) { return check_rack_headroom(*racks, target, count).empty(); };
-  creation.fitting_count_with_headroom = std::partition_point(counts.begin(), counts.end(), has_headroom) - counts.begin();
+  creation.fitting_count_with_headroom =
+      std::partition_point(counts.begin(), counts.end(), has_headroom) - counts.begin();
   co_return creation;
 }
 

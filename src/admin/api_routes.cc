@@ -139,8 +139,9 @@ Reply list_pools(const ApiCall& call) {
 Reply get_pool(const ApiCall& call) { co_return make_response(co_await call.admin.get_pool(call.names[0])); }
 
 Reply create_pool(const ApiCall& call) {
-  const Result<PoolCreation> creation =
-      co_await call.admin.create_and_assess_pool(call.names[0], make_target(get_target_change(call)), {.is_dry_run = call.is_dry_run, .requires_headroom = call.requires_headroom});
+  const Result<PoolCreation> creation = co_await call.admin.create_and_assess_pool(
+      call.names[0], make_target(get_target_change(call)),
+      {.is_dry_run = call.is_dry_run, .requires_headroom = call.requires_headroom});
   if (!creation.ok()) co_return creation.status();
   Json document = Json::object();
   if (const auto& count = creation->fitting_count) {

@@ -28,7 +28,8 @@ constexpr Resource kIops{get_usable_iops, &proto::RackSummary::granted_iops, get
 proto::PoolTarget get_granted_target(const proto::PoolStatus& pool) {
   proto::PoolTarget target = pool.target();
   if (pool.granted_bytes() == 0 || target.capacity_bytes() == 0) return target;
-  const uint64_t granted_copies = std::max<uint64_t>({1, pool.min_copy_count(), pool.granted_bytes() / target.capacity_bytes()});
+  const uint64_t granted_copies =
+      std::max<uint64_t>({1, pool.min_copy_count(), pool.granted_bytes() / target.capacity_bytes()});
   target.set_copies(std::min<uint64_t>(target.copies(), granted_copies));
   target.set_capacity_bytes(std::min(target.capacity_bytes(), pool.granted_bytes() / target.copies()));
   if (const uint64_t device_iops = get_device_iops(target); device_iops > pool.granted_iops()) {
@@ -84,7 +85,8 @@ RackLossAssessment assess_largest_rack(const ClusterStatus& status, const Resour
   racks.erase(largest);
 
   uint32_t max_copies = 0;
-  for (const proto::PoolStatus& pool : status.pools) max_copies = std::max(max_copies, get_granted_target(pool).copies());
+  for (const proto::PoolStatus& pool : status.pools)
+    max_copies = std::max(max_copies, get_granted_target(pool).copies());
   const int64_t missing_rack_count =
       max_copies - std::ranges::count_if(racks, [](const auto& rack) { return get_usable_bytes(rack) > 0; });
   if (missing_rack_count > 0) {

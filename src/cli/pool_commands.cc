@@ -18,12 +18,15 @@ admin::TargetChange get_target_change(const Arguments& arguments) {
 Task<Status> create_pool(Session session) {
   const std::string name = session.arguments.get_text("NAME");
   const proto::PoolTarget target = admin::make_target(get_target_change(session.arguments));
-  const Result<admin::PoolCreation> creation =
-      co_await session.admin.create_and_assess_pool(name, target, {.is_dry_run = session.arguments.is_enabled("--dry-run"), .requires_headroom = session.arguments.is_enabled("--require-headroom")});
+  const Result<admin::PoolCreation> creation = co_await session.admin.create_and_assess_pool(
+      name, target,
+      {.is_dry_run = session.arguments.is_enabled("--dry-run"),
+       .requires_headroom = session.arguments.is_enabled("--require-headroom")});
   if (!creation.ok()) co_return creation.status();
   print_text(fmt::format("Pool {} {}: {}", name, describe_outcome(creation->outcome), format_text(target)));
   if (const auto& count = creation->fitting_count) {
-    print_line("Pools with this target that fit: about {}, or {} with headroom for the loss of a rack", *count, creation->fitting_count_with_headroom);
+    print_line("Pools with this target that fit: about {}, or {} with headroom for the loss of a rack", *count,
+               creation->fitting_count_with_headroom);
   }
   if (!creation->warning.empty()) print_line("Warning: {}", creation->warning);
   co_return absl::OkStatus();
@@ -98,7 +101,8 @@ CommandGroup make_pool_commands() {
   const Parameter name{.name = "NAME", .type = ValueType::kName, .help = "Name of the pool", .is_required = true};
   std::vector<Parameter> create_parameters = make_target_parameters(name, true);
   create_parameters.push_back({.name = "--dry-run", .help = "Only report how many such pools fit, or what is short"});
-  create_parameters.push_back({.name = "--require-headroom", .help = "Refuse the pool if the fleet could then not absorb the loss of a rack"});
+  create_parameters.push_back(
+      {.name = "--require-headroom", .help = "Refuse the pool if the fleet could then not absorb the loss of a rack"});
   return {"pool",
           "Create, inspect and change pools",
           {{.name = "create",

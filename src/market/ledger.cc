@@ -96,8 +96,10 @@ Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Sha
 std::pair<uint64_t, uint64_t> Ledger::get_metadata_usage() const {
   const uint64_t used_bytes = std::max(metadata_.get_metadata_used_bytes(), grants_.size() * kMetadataBytesPerGrant);
   const uint64_t unreserved_bytes =
-      bid_.free_grant_count() > 0 ? metadata_.get_metadata_capacity_bytes() - grants_.size() * kMetadataBytesPerGrant : 0;
-  const uint64_t free_bytes = std::min(metadata_.get_metadata_free_bytes(store::MetadataUse::kRepair), unreserved_bytes);
+      bid_.free_grant_count() > 0 ? metadata_.get_metadata_capacity_bytes() - grants_.size() * kMetadataBytesPerGrant
+                                  : 0;
+  const uint64_t free_bytes =
+      std::min(metadata_.get_metadata_free_bytes(store::MetadataUse::kRepair), unreserved_bytes);
   // The bound keeps a large disk's rounding below what a small disk has in all.
   const uint64_t unit_bytes = std::min(metadata_.get_metadata_space_bytes() / 16, kMiB);
   return {divide_rounding_up(used_bytes, unit_bytes) * unit_bytes, free_bytes / unit_bytes * unit_bytes};

@@ -40,7 +40,9 @@ def wait_for_status(fleet: Fleet, min_granted_bytes: int) -> JsonObject:
 
     def get_complete_status() -> JsonObject:
         status = fleet.cli.run_json("cluster", "status")
-        is_complete = not status["server_counts"]["unknown"] and status["granted"]["capacity_bytes"] >= min_granted_bytes
+        is_complete = (
+            not status["server_counts"]["unknown"] and status["granted"]["capacity_bytes"] >= min_granted_bytes
+        )
         return status if is_complete else {}
 
     return wait_until(get_complete_status, "a status of all servers")

@@ -60,8 +60,8 @@ class PoolCountEstimate : public testing::TestWithParam<PoolOptions> {};
 TEST_P(PoolCountEstimate, AgreesWithTheCreationsAndTheLastOnesWarnOfTheHeadroom) {
   SimulatedCluster cluster({.rack_count = 5, .servers_per_rack = 2});
   const auto create_pool = [&](size_t index, bool is_dry_run) {
-    return cluster.run_task(
-        cluster.get_admin().create_and_assess_pool(fmt::format("pool-{}", index), GetParam().to_target(), {.is_dry_run = is_dry_run}));
+    return cluster.run_task(cluster.get_admin().create_and_assess_pool(
+        fmt::format("pool-{}", index), GetParam().to_target(), {.is_dry_run = is_dry_run}));
   };
   const double estimated_count = create_pool(0, true).value().fitting_count.value();
   std::vector<std::string> warnings;

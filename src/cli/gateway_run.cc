@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/files.h"
 #include "cli/local_addresses.h"
+#include "cli/peer_cache.h"
 #include "cli/service_manager.h"
 #include "cli/session.h"
 #include "client/cluster_catalog.h"
@@ -52,19 +53,6 @@ std::future<Status> start_thread(const Session& parent, std::function<Task<Statu
 
 rpc::PeerIdentity make_gateway_identity(const Arguments& arguments) {
   return {.name = arguments.get_text("--name"), .is_gateway = true};
-}
-
-// Keeps the known servers current while no volume is attached. The directory's voters follow the fleet's turnover.
-Task<> follow_directory_voters(Session session) {
-  constexpr Duration kPollInterval = 5s;
-  membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
-  for (;; co_await sleep_for(session.runtime, kPollInterval)) {
-    const auto record = co_await fleet.get_cluster_record();
-    if (!record.ok()) continue;
-    for (const proto::ServerRef& voter : record->cluster().directory_voters()) {
-      session.endpoint.get_known_servers()->add_address(voter.address());
-    }
-  }
 }
 
 // With the known servers, all that the threads share. Otherwise each is a gateway of its own to the cluster.
@@ -148,7 +136,7 @@ Task<Status> serve_volumes(Session session) {
   }
 
   TaskScope tasks;
-  tasks.spawn(follow_directory_voters(session));
+  tasks.spawn(follow_cluster_servers(session));
   co_await termination;
   co_await service.server->shut_down(kShutdownTimeout);
   Status status;
@@ -157,6 +145,7 @@ Task<Status> serve_volumes(Session session) {
 }
 
 Status run_gateway(const Arguments& given_arguments) {
+  std::signal(SIGHUP, SIG_IGN);
   Arguments arguments = given_arguments;
   if (!arguments.contains("--nbd-socket") && !arguments.contains("--nbd-listen") &&
       !arguments.contains("--http-listen")) {
@@ -180,7 +169,8 @@ Command make_gateway_run_command() {
       .name = "run",
       .summary = "Serve volumes over NBD, and the dashboard over HTTP",
       .details =
-          "Run one on each host that uses volumes; it keeps no durable state. Stays in the foreground, logs to "
+          "Run one on each host that uses volumes; it stores only a cache of server addresses. Stays in the "
+          "foreground, logs to "
           "standard error and stops cleanly on SIGTERM.",
       .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
       .parameters = {{.name = "--name",
@@ -203,6 +193,10 @@ Command make_gateway_run_command() {
                       .type = ValueType::kAddress,
                       .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
                               "token', and is not encrypted"},
+                     {.name = "--peer-cache",
+                      .type = ValueType::kPath,
+                      .help = "File of server addresses for a start at which no --join address answers [default: in "
+                              "~/.cache/fedpool, or /var/cache/fedpool for the service]"},
                      {.name = "--threads",
                       .type = ValueType::kCount,
                       .help = "Threads for NBD; each volume is served by one [default: a quarter of the cores, 1 to 4]",

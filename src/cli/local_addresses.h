@@ -1,7 +1,5 @@
 #pragma once
 
-// These functions may block on a name server.
-
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,15 +11,17 @@ namespace fedpool::cli {
 
 std::string get_host_name();
 
-// Returns this host's IP address on the route to the first of `peers` that is not a loopback address, in brackets if it
-// is IPv6. Sends nothing to the peers.
-std::optional<std::string> find_external_host(const std::vector<Address>& peers);
+struct Route {
+  std::string host;  // The source address, in brackets if it is IPv6.
+  bool is_ipv6 = false;
+  bool is_default = false;
+};
 
-// Returns the address at which `peers` reach a server that listens on `listen_address`. For a wildcard address, it
-// blocks until one of `peers` resolves and has a route, unless this host still has the IP address `previous_host`.
-// Fails if the peers have only addresses of another family.
-Result<Address> find_advertised_address(const Address& listen_address, const std::vector<Address>& peers,
-                                        const std::string& previous_host);
+// Returns this host's routes to those of `peers` that are numeric and no loopback addresses. Sends nothing to them.
+std::vector<Route> list_routes(const std::vector<Address>& peers);
+
+// Returns the host of a route to `peers`, preferably an IPv4 one. May block on a name server.
+std::optional<std::string> find_external_host(const std::vector<Address>& peers);
 
 // Fails with kAlreadyExists if a TCP socket listens at `address`, and with another code if it cannot be bound at all.
 Status check_address_is_free(const Address& address);

@@ -258,7 +258,7 @@ std::vector<LocalFleet::Process> LocalFleet::list_processes() const {
 
 LocalFleet::Process LocalFleet::make_gateway() const {
   std::vector<std::string> words = make_common_words("gateway");
-  words.insert(words.end(), {"--nbd-socket", get_socket_path()});
+  words.insert(words.end(), {"--nbd-socket", get_socket_path(), "--peer-cache", directory_ / "peers"});
   for (const char* flag : {"--nbd-listen", "--http-listen"}) {
     if (settings_.contains(flag)) words.insert(words.end(), {flag, settings_.get_text(flag)});
   }

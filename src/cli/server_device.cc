@@ -25,10 +25,27 @@ Path get_profile_path(const Arguments& arguments) {
   return Path(arguments.get_text("--data-dir")) / "measured-profile";
 }
 
+// All servers of a host share this directory, so they find the profile of a device whose name has changed.
+Path get_host_profile_path(const Arguments& arguments, ServerId server_id) {
+  return Path(arguments.get_text("--host-record-dir")) / ("measured-profile-" + format_device_id(server_id));
+}
+
 Status save_profile(const Path& path, const DeviceProfile& profile, ServerId server_id) {
-  return replace_file(
-      path, fmt::format("iops={:.0f}\nbandwidth={:.0f}B/s\nlatency={}ns\ndevice={}\n", profile.iops,
-                        profile.bandwidth_bytes_per_second, profile.latency.count(), format_device_id(server_id)));
+  const std::string text =
+      fmt::format("iops={:.0f}\nbandwidth={:.0f}B/s\nlatency={}ns\ndevice={}\n", profile.iops,
+                  profile.bandwidth_bytes_per_second, profile.latency.count(), format_device_id(server_id));
+  if (read_small_file(path).value_or("") == text) return absl::OkStatus();
+  FEDPOOL_RETURN_IF_ERROR(make_directory(path.parent_path()));
+  return replace_file(path, text);
+}
+
+// Returns `profile`. Only the copy in --data-dir is required.
+Result<DeviceProfile> save_profile_copies(const Arguments& arguments, const DeviceProfile& profile,
+                                          ServerId server_id) {
+  const Status status = save_profile(get_host_profile_path(arguments, server_id), profile, server_id);
+  if (!status.ok()) log_warning("the measured profile will not follow a renamed device: {}", get_message(status));
+  FEDPOOL_RETURN_IF_ERROR(save_profile(get_profile_path(arguments), profile, server_id));
+  return profile;
 }
 
 Result<SavedProfile> read_profile(const Path& path) {
@@ -53,21 +70,23 @@ Task<Result<ServerId>> open_unused_store(Runtime& runtime, Device& device) {
       "--iops, --bandwidth and --latency");
 }
 
-Task<Result<DeviceProfile>> load_or_measure_profile(Runtime& runtime, Device& device, Path path) {
+Task<Result<DeviceProfile>> load_or_measure_profile(Runtime& runtime, Device& device, const Arguments& arguments) {
+  const Path path = get_profile_path(arguments);
   const Result<std::optional<store::StoreLabel>> label = co_await store::read_label(device);
   FEDPOOL_CO_RETURN_IF_ERROR(label.status());
   const Result<SavedProfile> saved = read_profile(path);
   if (!saved.ok() && !absl::IsNotFound(saved.status())) co_return saved.status();
-  if (saved.ok() && *label) {
-    if (saved->device_id.empty()) FEDPOOL_CO_RETURN_IF_ERROR(save_profile(path, saved->profile, (*label)->server_id));
-    if (saved->device_id.empty() || saved->device_id == format_device_id((*label)->server_id)) co_return saved->profile;
+  if (*label) {
+    const ServerId server_id = (*label)->server_id;
+    const bool is_match = saved.ok() && (saved->device_id.empty() || saved->device_id == format_device_id(server_id));
+    const Result<SavedProfile> found = is_match ? saved : read_profile(get_host_profile_path(arguments, server_id));
+    if (found.ok()) co_return save_profile_copies(arguments, found->profile, server_id);
   }
   const Result<ServerId> server_id = co_await open_unused_store(runtime, device);
   FEDPOOL_CO_RETURN_IF_ERROR(server_id.status());
   log_info("measuring the device; the result is saved in {}", path.string());
   const Result<DeviceProfile> profile = co_await measure_device(runtime, device);
-  if (profile.ok()) FEDPOOL_CO_RETURN_IF_ERROR(save_profile(path, *profile, *server_id));
-  co_return profile;
+  co_return profile.ok() ? save_profile_copies(arguments, *profile, *server_id) : profile;
 }
 
 // Prepares for formatting the device at `path`, which has no store.
@@ -168,7 +187,7 @@ Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const 
 Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, const Arguments& arguments) {
   Result<DeviceProfile> profile = DeviceProfile();
   if (!arguments.contains("--iops") || !arguments.contains("--bandwidth") || !arguments.contains("--latency")) {
-    profile = co_await load_or_measure_profile(runtime, device, get_profile_path(arguments));
+    profile = co_await load_or_measure_profile(runtime, device, arguments);
     if (!profile.ok()) co_return profile;
   }
   if (arguments.contains("--iops")) profile->iops = arguments.get_number("--iops");

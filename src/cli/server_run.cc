@@ -1,12 +1,14 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/checksum.h"
 #include "base/log.h"
 #include "base/quantity.h"
 #include "base/task_scope.h"
+#include "cli/advertised_address.h"
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
 #include "cli/files.h"
@@ -57,7 +59,7 @@ Task<> wait_until_removed(Runtime& runtime, server::Server& server) {
 }
 
 Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::ServerOptions options,
-                                 Task<> termination) {
+                                 AdvertisedAddress& address, Task<> termination) {
   std::optional<Status> exit_status;
   Condition stop_requested(runtime);
   const auto request_stop = [&](const Status& status) {
@@ -83,6 +85,11 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
     co_await wait_until_removed(runtime, **server);
     request_stop(absl::InvalidArgumentError(fmt::format("server {} {}", options.name, kRemovalExitMessage)));
   });
+  scope.spawn([&]() -> Task<> {
+    co_await address.wait_for_change(runtime);
+    co_await (*server)->prepare_shutdown();
+    request_stop(absl::OkStatus());
+  });
   while (!exit_status) co_await stop_requested.wait();
   co_return *exit_status;
 }
@@ -97,47 +104,23 @@ void wait_for_device(const std::string& path) {
   notify_service_manager("STATUS=");
 }
 
-Status run_server(const Arguments& given_arguments) {
-  Arguments arguments = given_arguments;
-  if (arguments.contains("--instance")) {
-    arguments.set_default("--data-dir", {.text = "/var/lib/fedpool/" + arguments.get_text("--instance")});
-  }
-  if (!arguments.contains("--data-dir")) return absl::InvalidArgumentError("missing --data-dir");
-  const bool is_emulated = arguments.is_enabled("--emulate-device");
-  if (arguments.contains("--slowdown-file") && !is_emulated) {
-    return absl::InvalidArgumentError("--slowdown-file requires --emulate-device");
-  }
-  if (arguments.is_enabled("--wait-for-device") && arguments.contains("--device"))
-    wait_for_device(arguments.get_text("--device"));
-  const Result<rpc::EndpointOptions> endpoint_options = load_endpoint_options(arguments);
-  if (!endpoint_options.ok()) return endpoint_options.status();
-  if (endpoint_options->secret.get_subject()) {
-    return absl::InvalidArgumentError("--secret-file is a gateway credential, but a server needs the cluster secret");
-  }
-  // The names of the join servers may be deleted after their retirement.
-  const std::string host_path = arguments.get_text("--data-dir") + "/advertised-host";
-  const std::string previous_host = read_small_file(host_path).value_or("");
-  const Address own_address = arguments.get_text(arguments.contains("--advertise") ? "--advertise" : "--listen");
-  const Result<Address> advertised_address =
-      find_advertised_address(own_address, arguments.get_items("--join"), previous_host);
-  if (!advertised_address.ok()) return advertised_address.status();
+// Returns when the server stops, or when `address` changes.
+Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& endpoint_options,
+                        AdvertisedAddress& address) {
   const Result<std::unique_ptr<LinuxRuntime>> created_runtime =
       LinuxRuntime::create(arguments.get_duration("--busy-poll"));
   if (!created_runtime.ok()) return created_runtime.status();
   LinuxRuntime& runtime = **created_runtime;
   const Result<std::unique_ptr<Device>> device = open_server_device(runtime, arguments);
   if (!device.ok()) return device.status();
-  const std::string host = advertised_address->substr(0, advertised_address->rfind(':'));
-  if (*advertised_address != own_address && host != previous_host && host != get_host_name()) {
-    if (const Status status = replace_file(host_path, host); !status.ok()) log_warning("{}", get_message(status));
-  }
+  address.save_host();
   Task<> termination = runtime.wait_for_termination_signal();
   const Result<DeviceProfile> profile = runtime.run(resolve_device_profile(runtime, **device, arguments));
   if (!profile.ok()) return profile.status();
 
   EmulatedDevice emulated_device(runtime, **device, *profile);
   TaskScope scope;
-  scope.spawn(follow_secret_file(runtime, arguments.get_text("--secret-file"), endpoint_options->secret, nullptr));
+  scope.spawn(follow_secret_file(runtime, arguments.get_text("--secret-file"), endpoint_options.secret, nullptr));
   if (arguments.contains("--slowdown-file")) {
     scope.spawn(follow_slowdown_file(runtime, emulated_device, *profile, arguments.get_text("--slowdown-file")));
   }
@@ -147,20 +130,48 @@ Status run_server(const Arguments& given_arguments) {
       .name = get_server_name(arguments),
       .rack = arguments.get_text("--rack"),
       .listen_address = arguments.get_text("--listen"),
-      .advertised_address = *advertised_address,
+      .advertised_address = address.get_address(),
       .join_addresses = arguments.get_items("--join"),
-      .secret = endpoint_options->secret,
+      .secret = endpoint_options.secret,
       .profile = *profile,
       .memory_limit_bytes = arguments.get_number("--memory-limit"),
-      .encrypts_local_links = endpoint_options->encrypts_local_links,
-      .uses_unix_links = endpoint_options->uses_unix_links,
+      .encrypts_local_links = endpoint_options.encrypts_local_links,
+      .uses_unix_links = endpoint_options.uses_unix_links,
       .device_path = device_path,
       .host_id = compute_host_id(),
       .open_host_record = std::bind_front(make_host_record_file, std::ref(runtime),
                                           arguments.get_text("--host-record-dir"), device_path),
       .trusts_host_record = arguments.is_enabled("--trust-host-record")};
+  const bool is_emulated = arguments.is_enabled("--emulate-device");
   return runtime.run(
-      serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, std::move(termination)));
+      serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, address, std::move(termination)));
+}
+
+Status run_server(const Arguments& given_arguments) {
+  std::signal(SIGHUP, SIG_IGN);
+  Arguments arguments = given_arguments;
+  if (arguments.contains("--instance")) {
+    arguments.set_default("--data-dir", {.text = "/var/lib/fedpool/" + arguments.get_text("--instance")});
+  }
+  if (!arguments.contains("--data-dir")) return absl::InvalidArgumentError("missing --data-dir");
+  if (arguments.contains("--slowdown-file") && !arguments.is_enabled("--emulate-device")) {
+    return absl::InvalidArgumentError("--slowdown-file requires --emulate-device");
+  }
+  if (arguments.is_enabled("--wait-for-device") && arguments.contains("--device"))
+    wait_for_device(arguments.get_text("--device"));
+  const Result<rpc::EndpointOptions> endpoint_options = load_endpoint_options(arguments);
+  if (!endpoint_options.ok()) return endpoint_options.status();
+  if (endpoint_options->secret.get_subject()) {
+    return absl::InvalidArgumentError("--secret-file is a gateway credential, but a server needs the cluster secret");
+  }
+  AdvertisedAddress address(arguments.get_text(arguments.contains("--advertise") ? "--advertise" : "--listen"),
+                            arguments.get_items("--join"), arguments.get_text("--data-dir") + "/advertised-host");
+  FEDPOOL_RETURN_IF_ERROR(address.select_initial_address());
+  for (Address served_address; served_address != address.get_address();) {
+    served_address = address.get_address();
+    FEDPOOL_RETURN_IF_ERROR(serve_at_address(arguments, *endpoint_options, address));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace

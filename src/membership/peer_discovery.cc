@@ -1,7 +1,10 @@
 #include "membership/peer_discovery.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
+#include "base/log.h"
 #include "membership/view_queries.h"
 
 namespace fedpool::membership {
@@ -17,6 +20,7 @@ constexpr size_t kMaxFanOut = 8;
 constexpr uint32_t kPeriodsPerDigest = 2;
 // A server lowers its rate of digests with that of its probes once it has had this many periods to learn the racks.
 constexpr uint64_t kLearningPeriodCount = 30;
+constexpr uint64_t kSilentProbesPerWarning = 15;
 
 }  // namespace
 
@@ -33,7 +37,21 @@ PeerDiscovery::PeerDiscovery(Runtime& runtime, FleetView& view, GossipSender& se
   if (!join_addresses_.empty()) join_timer_.post();
 }
 
+void PeerDiscovery::record_contact() {
+  has_contact_ = true;
+  silent_period_count_ = 0;
+  if (std::exchange(is_isolated_, false)) log_info("another server answers again");
+}
+
+void PeerDiscovery::maybe_warn_of_isolation() {
+  if (++silent_period_count_ < kSilentProbesPerWarning * view_.get_periods_per_probe()) return;
+  if ((join_addresses_.empty() && !has_contact_) || std::exchange(is_isolated_, true)) return;
+  log_warning("no other server answers (join={}); check that they run, have the same secret, and can send UDP to {}",
+              fmt::to_string(fmt::join(join_addresses_, ",")), view_.get_own_record().server().address());
+}
+
 void PeerDiscovery::run_period() {
+  maybe_warn_of_isolation();
   ping_overdue_racks();
   resample_racks();
   if (++period_count_ % get_periods_per_digest() == 0) {

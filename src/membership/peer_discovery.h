@@ -13,9 +13,10 @@ class PeerDiscovery {
 
   void run_period();
   // Reports that a datagram of another server has arrived.
-  void record_contact() { has_contact_ = true; }
+  void record_contact();
 
  private:
+  void maybe_warn_of_isolation();
   void ping_join_addresses();
   Duration draw_join_delay();
   void ping_overdue_racks();
@@ -29,6 +30,8 @@ class PeerDiscovery {
   std::vector<Address> join_addresses_;
   Duration join_interval_;
   bool has_contact_ = false;
+  bool is_isolated_ = false;
+  uint64_t silent_period_count_ = 0;
   uint64_t period_count_ = 0;
   Timer join_timer_;
 };

@@ -52,10 +52,10 @@ Status make_missing_export_error(std::string_view export_name) {
                                          quote_text(export_name)));
 }
 
-// Clients report kReplyUnknown as a missing export. kReplyShutdown is the protocol's only temporary error.
+// Clients report kReplyUnknown as a missing export, and kReplyShutdown as a stopping gateway. kReplyPolicy names no
+// cause.
 OptionReplyType get_lookup_error(const Status& status) {
-  if (absl::IsInvalidArgument(status)) return kReplyPolicy;
-  return absl::IsNotFound(status) ? kReplyUnknown : kReplyShutdown;
+  return absl::IsNotFound(status) ? kReplyUnknown : kReplyPolicy;
 }
 
 }  // namespace
@@ -90,13 +90,18 @@ Task<> Negotiation::refuse_client(std::string reason) {
 
 Task<std::optional<Attachment>> Negotiation::negotiate_export(std::optional<PermittedPool> permitted_pool) {
   permitted_pool_ = std::move(permitted_pool);
+  const Duration timeout = channel_.get_deadline() - scheduler_.get_time();
   while (co_await read_option()) {
     switch (option_) {
       case kOptionExportName:
         co_return co_await handle_export_name();
       case kOptionInfo:
       case kOptionGo:
-        if (auto attachment = co_await handle_info(); attachment && option_ == kOptionGo) co_return attachment;
+        if (auto attachment = co_await handle_info()) {
+          if (option_ == kOptionGo) co_return attachment;
+          // A client that lists the exports asks for each of them, and could equally keep its connection with GO.
+          channel_.set_deadline(scheduler_.get_time() + timeout);
+        }
         break;
       case kOptionList:
         co_await handle_list();

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kConnectTimeout = 2s;
 constexpr int kConnectRoundTripCount = 32;
+// A longer handshake shows that the peer was paused or unreachable, because its packets are small.
+constexpr Duration kSlowHandshakeDuration = 200ms;
 constexpr Duration kMinReconnectInterval = 10ms;
 constexpr Duration kMaxReconnectInterval = 250ms;
 // How long the reconnect interval of an address is remembered after its link has closed.
@@ -172,6 +174,14 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   }
 
   Task<Result<AuthenticatedStream>> connect_to_peer(Address address, SegmentSize segment_size) {
+    const TimePoint slow_time =
+        runtime_.get_time() + get_round_trip().extend_delay(kSlowHandshakeDuration, kConnectRoundTripCount);
+    Result<AuthenticatedStream> stream = co_await connect_by_any_transport(address, segment_size);
+    if (runtime_.get_time() > slow_time) black_holes_.record_other_failure(address);
+    co_return stream;
+  }
+
+  Task<Result<AuthenticatedStream>> connect_by_any_transport(Address address, SegmentSize segment_size) {
     if (options_.uses_unix_links) {
       // Any local process can take the name of a remote server, so a failed handshake leads to TCP too.
       if (auto stream = co_await connect_and_authenticate(get_unix_address(address)); stream.ok()) co_return stream;

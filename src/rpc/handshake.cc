@@ -149,6 +149,7 @@ class Handshake final : private StreamHandler {
   Result<AuthenticatedStream> finish_tls(Result<std::unique_ptr<Stream>> stream) {
     if (stream.ok()) return AuthenticatedStream{*std::move(stream), {}, version_, key_fingerprint_, subject_};
     if (absl::IsUnauthenticated(stream.status())) return make_secret_mismatch_error();
+    if (absl::IsFailedPrecondition(stream.status())) return stream.status();
     return absl::UnavailableError(stream.status().message());
   }
 

@@ -159,6 +159,7 @@ class TlsStream final : public Stream, private StreamHandler {
     // X25519 comes first because a handshake with P-384, which some systems prefer, takes milliseconds of CPU.
     // The key callbacks imply SHA-256 in TLS 1.3. The TLS 1.2 suites all have forward secrecy.
     FEDPOOL_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                      SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
                       SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384:P-521") == 1 &&
                       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256") == 1 &&
                       SSL_CTX_set_cipher_list(context, "ECDHE-PSK-CHACHA20-POLY1305:DHE-PSK-AES128-GCM-SHA256") == 1,
@@ -257,7 +258,7 @@ class TlsStream final : public Stream, private StreamHandler {
       const int error = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
       if (error == SSL_ERROR_NONE) break;
       if (error == SSL_ERROR_WANT_CLIENT_HELLO_CB) continue;
-      if (error != SSL_ERROR_WANT_READ) co_return co_await fail_handshake(take_openssl_error());
+      if (error != SSL_ERROR_WANT_READ) co_return co_await fail_handshake();
       FEDPOOL_CO_RETURN_IF_ERROR(co_await read_handshake_record());
     }
     probe_.sequence_number = 0;
@@ -268,12 +269,24 @@ class TlsStream final : public Stream, private StreamHandler {
     co_return absl::OkStatus();
   }
 
+  // Whether OpenSSL's last error is one that either end gets from a wrong pre-shared key.
+  static bool is_key_error() {
+    constexpr std::array kReasons = {SSL_R_BINDER_DOES_NOT_VERIFY,          SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER,
+                                     SSL_R_TLSV1_ALERT_DECRYPT_ERROR,       SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC,
+                                     SSL_R_SSLV3_ALERT_BAD_RECORD_MAC,      SSL_R_PSK_IDENTITY_NOT_FOUND,
+                                     SSL_R_TLSV1_ALERT_UNKNOWN_PSK_IDENTITY};
+    return std::ranges::count(kReasons, ERR_GET_REASON(ERR_peek_error())) > 0;
+  }
+
   // Waits until the alert is sent, because closing the transport would discard it.
-  Task<Status> fail_handshake(std::string reason) {
+  Task<Status> fail_handshake() {
+    const auto code = is_key_error() || !key_status_.ok() ? absl::StatusCode::kUnauthenticated
+                                                          : absl::StatusCode::kFailedPrecondition;
+    std::string reason = take_openssl_error();
     while (transport_->get_pending_write_bytes() > 0 && (co_await wait_for_transport()).ok()) {
     }
     if (!key_status_.ok()) reason = get_message(key_status_);
-    co_return absl::UnauthenticatedError("TLS handshake failed: " + reason);
+    co_return Status(code, "TLS handshake failed: " + reason);
   }
 
   Task<Status> load_key() {
@@ -295,7 +308,7 @@ class TlsStream final : public Stream, private StreamHandler {
     using RecordHeader = std::array<uint8_t, SSL3_RT_HEADER_LENGTH>;
     while (ciphertext_input_.size() < sizeof(RecordHeader)) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_transport());
     const auto header = ciphertext_input_.peek_value<RecordHeader>();
-    if (header[1] != SSL3_VERSION_MAJOR) co_return absl::UnauthenticatedError("the peer did not send a TLS record");
+    if (header[1] != SSL3_VERSION_MAJOR) co_return absl::FailedPreconditionError("the peer did not send a TLS record");
     const size_t size = sizeof(header) + boost::endian::load_big_u16(&header[3]);
     while (ciphertext_input_.size() < size) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_transport());
     std::vector<uint8_t> record(size);

@@ -15,6 +15,9 @@ namespace fedpool {
 namespace {
 
 constexpr Duration kAcceptRetryDelay = 500ms;
+// The number of attempts to connect to the addresses of one name doubles after each such delay (compare RFC 8305).
+constexpr Duration kConnectionAttemptDelay = 100ms;
+constexpr size_t kMaxDatagramCopyCount = 8;
 
 FileDescriptor open_socket(const SocketAddress& address, int type) {
   FileDescriptor result(socket(address.get_family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -153,8 +156,10 @@ class UdpSocket final : public DatagramSocket {
   Task<> send_datagram(Address destination, Buffer datagram) {
     const Result<SocketAddresses> candidates = co_await resolver_.resolve(std::move(destination));
     if (!candidates.ok()) co_return;
-    for (const SocketAddress& address : *candidates) {
-      if (sendto(socket_.get(), datagram.data(), datagram.size(), 0, address.get_pointer(), address.length) >= 0) break;
+    // Any address of a name may be silent. Successive datagrams cover a name that has many.
+    for (size_t index = 0; index < std::min(candidates->size(), kMaxDatagramCopyCount); ++index) {
+      const SocketAddress& address = (*candidates)[sent_count_++ % candidates->size()];
+      sendto(socket_.get(), datagram.data(), datagram.size(), 0, address.get_pointer(), address.length);
     }
   }
 
@@ -169,6 +174,7 @@ class UdpSocket final : public DatagramSocket {
   FileDescriptor socket_;
   Network::DatagramHandler handler_;
   DescriptorWatch watch_;
+  size_t sent_count_ = 0;
   TaskScope sends_;
 };
 
@@ -206,9 +212,22 @@ Task<Result<std::unique_ptr<Stream>>> SocketNetwork::connect_to_host(Address add
   const Result<SocketAddresses> candidates = co_await resolver_.resolve(std::move(address));
   if (!candidates.ok()) co_return candidates.status();
   Result<std::unique_ptr<Stream>> stream;
-  for (const SocketAddress& candidate : *candidates) {
-    stream = co_await connect_to_socket(candidate, segment_size);
-    if (stream.ok()) break;
+  size_t next_index = 0;
+  Condition worker_finished(loop_);
+  const auto run_worker = [&]() -> Task<> {
+    while (!stream.ok() && next_index < candidates->size()) {
+      auto result = co_await connect_to_socket((*candidates)[next_index++], segment_size);
+      if (!stream.ok()) stream = std::move(result);
+    }
+    worker_finished.notify_all();
+  };
+  TaskScope workers;
+  workers.spawn(run_worker());
+  while (!stream.ok() && !workers.is_empty()) {
+    if (co_await worker_finished.wait_for(kConnectionAttemptDelay)) continue;
+    for (size_t count = std::min(next_index, candidates->size() - next_index); count > 0; --count) {
+      workers.spawn(run_worker());
+    }
   }
   co_return stream;
 }

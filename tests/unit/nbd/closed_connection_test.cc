@@ -129,7 +129,7 @@ TEST_F(ClosedConnectionTest, PauseOfWaitingConnectionCountsTowardItsGracePeriod)
 TEST_F(ClosedConnectionTest, UnreachableClusterIsNotReportedAsMissingExport) {
   catalog.lookup_error = absl::UnavailableError("no server answers");
   const OptionResult result = connect_client().run_option(encode_go("a/disk"));
-  EXPECT_EQ(result.type, kReplyShutdown);
+  EXPECT_EQ(result.type, kReplyPolicy);
   EXPECT_EQ(result.payloads.back(), "no server answers");
 }
 

@@ -49,6 +49,15 @@ TEST_F(NegotiationTest, TimeoutCoversTheWholeHandshakeButNotAnIdleClient) {
   EXPECT_FALSE(attached.wait_for_close(1h));
 }
 
+TEST_F(NegotiationTest, EachDescribedExportRestartsTheTimeout) {
+  TestClient& client = connect_client();
+  for (int index = 0; index < 3; ++index) {
+    simulation.advance_time(options.handshake_timeout - 1s);
+    EXPECT_EQ(client.run_option(encode_option(kOptionInfo, encode_info("a/disk"))).type, kReplyAck);
+  }
+  EXPECT_TRUE(client.wait_for_close(options.handshake_timeout + 1s));
+}
+
 struct TlsTest : ServerFixture {
   static constexpr const char* kIdentity = "a+host";
   static constexpr const char* kKey = "0123456789abcdef0123456789abcdef";

@@ -1,0 +1,90 @@
+#include "cli/peer_cache.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <future>
+
+#include "base/checksum.h"
+#include "base/log.h"
+#include "cli/files.h"
+#include "membership/fleet_client.h"
+#include "runtime/condition.h"
+
+namespace fedpool::cli {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr Duration kPollInterval = 5s;
+
+// Each set of join addresses has its own default file, so that clusters do not share one.
+Path get_cache_path(const Arguments& arguments) {
+  if (arguments.contains("--peer-cache")) return arguments.get_text("--peer-cache");
+  std::vector<Address> join_addresses = arguments.get_items("--join");
+  std::ranges::sort(join_addresses);
+  const std::string name =
+      fmt::format("peers-{:08x}", compute_crc32c(to_bytes(fmt::to_string(fmt::join(join_addresses, ",")))));
+  for (const auto& [variable, subdirectory] : {std::pair("CACHE_DIRECTORY", ""), std::pair("XDG_CACHE_HOME", "fedpool"),
+                                               std::pair("HOME", ".cache/fedpool")}) {
+    if (const char* value = getenv(variable); value != nullptr && *value != '\0')
+      return Path(value) / subdirectory / name;
+  }
+  return Path("/var/cache/fedpool") / name;
+}
+
+// Returns the addresses in the file, which has one per line.
+std::vector<Address> read_cache(const Path& path) {
+  const Result<std::string> text = read_small_file(path);
+  if (!text.ok()) {
+    if (!absl::IsNotFound(text.status())) log_warning("ignoring the peer cache: {}", get_message(text.status()));
+    return {};
+  }
+  return absl::StrSplit(absl::StripPrefix(*text, "\xEF\xBB\xBF"), absl::ByAnyChar(" \t\r\n,"), absl::SkipEmpty());
+}
+
+void write_cache(const Path& path, const std::vector<Address>& addresses) {
+  Status status = path.has_parent_path() ? make_directory(path.parent_path()) : absl::OkStatus();
+  if (status.ok()) status = replace_file(path, fmt::format("{}\n", fmt::join(addresses, "\n")));
+  if (!status.ok()) log_warning("a restart will need a server of --join; set --peer-cache: {}", get_message(status));
+}
+
+}  // namespace
+
+Task<> follow_cluster_servers(Session session) {
+  rpc::KnownServers& known_servers = *session.endpoint.get_known_servers();
+  membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
+  const Path path = get_cache_path(session.arguments);
+  std::vector<Address> stored_addresses = read_cache(path);
+  // Another thread writes the file, because its file system may be on a volume of this gateway.
+  std::future<void> pending_write;
+
+  // The join addresses take precedence, because they may now belong to another cluster than the cached ones.
+  if (const auto record = co_await fleet.get_cluster_record();
+      !stored_addresses.empty() && (!record.ok() || record->cluster().cluster_id() == 0)) {
+    log_warning("no server of --join serves a cluster; trying the {} addresses in {}", stored_addresses.size(),
+                path.string());
+    for (const Address& address : stored_addresses) known_servers.add_address(address);
+  }
+  for (absl::StatusCode previous_code = absl::StatusCode::kOk;; co_await sleep_for(session.runtime, kPollInterval)) {
+    const auto record = co_await fleet.get_cluster_record();
+    if (std::exchange(previous_code, record.status().code()) != record.status().code()) {
+      record.ok() ? log_info("the cluster answers again")
+                  : log_warning("cannot use the cluster: {}", get_message(record.status()));
+    }
+    if (!record.ok() || record->cluster().cluster_id() == 0) continue;
+    for (const proto::ServerRef& voter : record->cluster().directory_voters())
+      known_servers.add_address(voter.address());
+    std::vector<Address> addresses;
+    known_servers.append_addresses(addresses);
+    std::ranges::sort(addresses);
+    if (addresses == stored_addresses) continue;
+    if (pending_write.valid() && pending_write.wait_for(0s) != std::future_status::ready) continue;
+    stored_addresses = std::move(addresses);
+    pending_write = std::async(std::launch::async, write_cache, path, stored_addresses);
+  }
+}
+
+}  // namespace fedpool::cli

@@ -55,7 +55,7 @@ else()
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
-                late_volumes declarations)
+                late_volumes declarations old_disks)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   # See journal/bugs/disk_identity/rebooted-replicas-wait-in-move.md.
@@ -70,6 +70,7 @@ else()
     probe_only_read_quorum read_uncommitted_write restamp_after_fence restart_merge_from_one
     single_reply_read unconditional_renewal unowned_read pool.trust_every_restart server.witness_ignores_position
     resume_without_fence)
+  add_planted_bug_test(old_disks "not linearizable" server.ignore_host_record)
   add_planted_bug_test(slow_takeovers "" fence_ignores_running_writes)
   add_planted_bug_test(lost_racks "" pool.removal_lowers_copies pool.removal_accepts_loss pool.status_skips_inspection)
   add_planted_bug_test(declarations "" consensus.ignore_changed_rack market.keep_grants_above_limit)

@@ -109,14 +109,14 @@ def test_restarted_gateway_attaches_without_its_join_server(loopback_fleet: Flee
     fleet = loopback_fleet
     fleet.start_cluster(rack_count=4)
     export_name = fleet.create_volume("db", "4MiB")
-    fleet.connect_volume(export_name).pwrite(b"data", 0)
+    fleet.connect_volume(export_name).pwrite(b"a" * 4096, 0)
     node = fleet.define_gateway("cached", join=fleet.nodes["r0s0"].address)
     node.environment["XDG_CACHE_HOME"] = str(tmp_path)
     fleet.start_processes("cached")
     wait_until(lambda: any(path.read_text().count("\n") >= 3 for path in tmp_path.glob("fedpool/peers-????????")), "cache")
     fleet.kill_processes("r0s0")
     fleet.restart_processes("cached")
-    assert fleet.connect_volume(export_name, "cached").pread(4, 0) == b"data"
+    assert fleet.connect_volume(export_name, "cached").pread(4096, 0) == b"a" * 4096
 
     # Other join addresses may belong to another cluster.
     node.flags["join"] = f"127.0.0.1:{fleet.allocate_port()}"

@@ -35,6 +35,25 @@ def test_package_contains_file(package_root: Path, path: str) -> None:
     assert (package_root / path).stat().st_size > 0
 
 
+def test_package_passes_lintian(package_root: Path) -> None:
+    subprocess.run(["lintian", "--fail-on=error,warning", *package_root.parent.glob("fedpool_*.deb")], check=True)
+
+
+def test_boot_does_not_wait_for_a_server(package_root: Path) -> None:
+    """A target waits for the units that it wants, unless they lack the default dependencies (systemd.target(5))."""
+    lines = (package_root / "lib/systemd/system/fedpool-server@.service").read_text().splitlines()
+    assert {"DefaultDependencies=no", "Conflicts=shutdown.target", "Before=shutdown.target"} <= set(lines)
+
+
+def test_socket_directory_outlives_the_gateway_and_has_no_secret(package_root: Path) -> None:
+    lines = (package_root / "lib/systemd/system/fedpool-gateway.service").read_text().splitlines()
+    settings = dict(line.split("=", 1) for line in lines if "=" in line)
+    secret_path = settings["ExecStart"].split("--secret-file ")[1]
+    assert not secret_path.startswith("%t/fedpool/")
+    assert secret_path in settings["ExecStopPost"].split()
+    assert settings["RuntimeDirectoryPreserve"] == "yes"
+
+
 def test_packaged_config_file_is_valid_and_lacks_only_site_values(package_root: Path) -> None:
     with pytest.raises(CommandError, match=r"exited 2: fedpool: missing --rack \("):
         Cli(package_root / "usr/bin/fedpool").run(

@@ -53,7 +53,7 @@ TEST_F(NegotiationTest, EachDescribedExportRestartsTheTimeout) {
   TestClient& client = connect_client();
   for (int index = 0; index < 3; ++index) {
     simulation.advance_time(options.handshake_timeout - 1s);
-    EXPECT_EQ(client.run_option(encode_option(kOptionInfo, encode_info("a/disk"))).type, kReplyAck);
+    EXPECT_EQ(client.run_option(encode_go("a/disk", kOptionInfo)).type, kReplyAck);
   }
   EXPECT_TRUE(client.wait_for_close(options.handshake_timeout + 1s));
 }

@@ -327,6 +327,21 @@ TEST_P(EndpointTest, BoundsTheSendQueueToAPausedPeer) {
   EXPECT_NE(client->get_link(kServerAddress), link);
 }
 
+TEST_P(EndpointTest, OnlyABlackHoleLeadsToSmallSegments) {
+  for (int pause_count = 0; pause_count < 2; ++pause_count) {
+    ASSERT_OK(call_server());
+    server_process.pause();
+    EXPECT_THAT(call_server(), has_error(StatusCode::kUnavailable, "does not respond"));
+    EXPECT_THAT(call_server("text", 1s), has_error(StatusCode::kDeadlineExceeded));
+    server_process.resume();
+  }
+  ASSERT_OK(call_server());
+  network.set_mtu(server_process, 1500);
+  const std::string large_text(kMiB, 'x');
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_FALSE(call_server(large_text).ok());
+  EXPECT_OK(call_server(large_text));
+}
+
 TEST_P(EndpointTest, ClosesAnIdleLinkOnlyWhenItIsUnreferenced) {
   LinkPtr link = client->get_link(kServerAddress);
   ASSERT_OK(call_server());

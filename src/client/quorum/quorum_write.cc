@@ -35,6 +35,7 @@ QuorumWrite::~QuorumWrite() {
 
 Task<Status> QuorumWrite::replicate(Goal goal) {
   HedgeTimer timer(ownership_->get_runtime(), ownership_->get_hedge_policy(), route_, options_);
+  if (goal == Goal::kReadable) requests_.get_header().probe_flags |= replication::RequestHeader::kRewrite;
   while (!route_.is_write_quorum(requests_.get_succeeded())) {
     if (ownership_->has_ended()) co_return make_epoch_ended_error();
     const bool is_delay_known = goal == Goal::kReadable && ownership_->has_delayed_rewrite();
@@ -68,9 +69,8 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     report_missed_quorum();
   }
   ownership_->commit_write(uncommitted_);
-  if (ownership_->count_committed_blocks(requests_.get_header().blocks.size())) {
-    send_probes(requests_.get_succeeded(), /*flags=*/0, replication::RequestHeader::kIdle);
-  }
+  ownership_->schedule_watermark(requests_.get_succeeded() | requests_.get_pending(),
+                                 requests_.get_header().blocks.size());
   co_return absl::OkStatus();
 }
 
@@ -93,16 +93,11 @@ bool QuorumWrite::sync_host_records() {
 void QuorumWrite::report_missed_quorum() {
   if (std::exchange(has_reported_missed_quorum_, true)) return;
   ownership_->get_state().commit_state.mark_incomplete(get_version());
-  send_probes(requests_.get_succeeded(), replication::RequestHeader::kQuorumMissed, /*probe_flags=*/0);
-}
-
-// The replies are not needed.
-void QuorumWrite::send_probes(MemberSet members, uint8_t flags, uint16_t probe_flags) {
+  // The replies are not needed.
   replication::RequestHeader header = ownership_->make_header(replication::FrameType::kProbe);
-  header.flags |= flags;
-  header.probe_flags = probe_flags;
+  header.flags |= replication::RequestHeader::kQuorumMissed;
   header.blocks = requests_.get_header().blocks;
-  for (const size_t index : MemberIndices(members)) {
+  for (const size_t index : MemberIndices(requests_.get_succeeded())) {
     header.grant_id = route_.get_grant_id(index);
     replication::send_request(route_.get_channel(index).get_link(), header);
   }

@@ -42,6 +42,7 @@ enum class Focus {
   kOldDisks,        // Old disks, just after reads from a majority without a write quorum.
   kRestoredHosts,   // The same with whole hosts and failed host records. Some seeds show a known issue.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
+  kFullDisks,       // Full volumes with only the undo space of sold-out servers, and gateways that crash.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.
@@ -94,6 +95,8 @@ struct Scenario {
   double bare_majority_host_probability = 0;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
   bool is_large_fleet = false;
+  // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
+  bool has_sold_out_undo_space = false;
   // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.
   bool trusts_host_records = false;
   uint64_t min_device_bytes = 0;

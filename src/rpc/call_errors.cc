@@ -7,8 +7,9 @@
 namespace fedpool::rpc {
 
 Status make_no_answer_error(const std::vector<Address>& addresses, const Status& cause) {
+  const char* outcome = is_outcome_unknown(cause) ? "answered" : "accepted the request";
   Status error(cause.code(),
-               fmt::format("no server answered at {}: {}", fmt::join(addresses, ","), get_message(cause)));
+               fmt::format("no server {} at {}: {}", outcome, fmt::join(addresses, ","), get_message(cause)));
   cause.ForEachPayload([&](absl::string_view type_url, const absl::Cord& value) { error.SetPayload(type_url, value); });
   return error;
 }

@@ -131,6 +131,7 @@ def test_revoked_gateway_names_the_cause(loopback_fleet: Fleet) -> None:
     fleet.cli.run("gateway", "revoke", "compute-1")
     fleet.add_gateway("revoked", name="compute-1")
     wait_for_log(fleet, "revoked", "'compute-1' is revoked")
+    assert "no server answered" not in fleet.read_log("revoked")
     with pytest.raises(nbd.Error, match="policy"):
         fleet.connect_volume(export_name, "revoked")
 

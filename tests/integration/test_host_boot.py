@@ -113,7 +113,9 @@ def test_restarted_gateway_attaches_without_its_join_server(loopback_fleet: Flee
     node = fleet.define_gateway("cached", join=fleet.nodes["r0s0"].address)
     node.environment["XDG_CACHE_HOME"] = str(tmp_path)
     fleet.start_processes("cached")
-    wait_until(lambda: any(path.read_text().count("\n") >= 3 for path in tmp_path.glob("fedpool/peers-????????")), "cache")
+    wait_until(
+        lambda: any(path.read_text().count("\n") >= 3 for path in tmp_path.glob("fedpool/peers-????????")), "cache"
+    )
     fleet.kill_processes("r0s0")
     fleet.restart_processes("cached")
     assert fleet.connect_volume(export_name, "cached").pread(4096, 0) == b"a" * 4096

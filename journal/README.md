@@ -8,7 +8,8 @@ Read these first:
 1. [data-path](data-path.md): why a gateway orders the I/O, and no election lies on its path.
 2. [market](market.md) and [pool-manager](pool-manager.md): how pools buy their share and repair themselves.
 3. [store-layout](store-layout.md) and [shaper](shaper.md): what a request costs a disk, and how a server keeps each pool's latency.
-4. [holders](holders.md) and [disk-evidence](disk-evidence.md): when a replica that may have lost writes counts again.
+4. [holders](holders.md), [host-record](host-record.md) and [explicit-recovery](explicit-recovery.md): when a replica that may have lost writes
+   counts again.
 5. [simulation](simulation.md) and [judging-by-promises](judging-by-promises.md): how the guarantees are checked.
 
 | Area | Entry | Subject |
@@ -16,6 +17,8 @@ Read these first:
 | Data path | [data-path](data-path.md) | Replication without failover; unacknowledged writes of a former owner |
 | | [holders](holders.md) | Former members, the recovery rule, removals and learners |
 | | [resumption](resumption.md) | Serving after a reboot without a manager |
+| | [host-record](host-record.md) | Detecting an old disk across a reboot |
+| | [reserved-space](reserved-space.md) | Undo space per grant; nothing borrows space |
 | | [failed-writes](failed-writes.md) | Void versions without a timer; fair turns for gateways; export names |
 | | [shared-gateway](shared-gateway.md) | Memory and pacing of large requests |
 | | [wide-pools](wide-pools.md) | Catalog deltas, shard bitmaps and shared lookups |
@@ -52,6 +55,8 @@ Read these first:
 | | [membership](membership.md) | Gossip within and between racks |
 | | [scale](scale.md) | What failed on the way to 18,000 servers |
 | | [disk-evidence](disk-evidence.md) | Six voters, evidence that a disk is current, and rebuilds that lose no volume |
+| | [explicit-recovery](explicit-recovery.md) | Why `server remove` changes no quorum |
+| | [deletion-and-names](deletion-and-names.md) | Confirmation without exceptions; short export names |
 | | [one-control-plane](one-control-plane.md) | Deleting the switch at 720 servers |
 | | [overload](overload.md) | The feedback loops that kept a large fleet saturated, and the cost of an idle server |
 | | [repair spread](repair-spread.md) | Over how many servers and racks to spread a pool |
@@ -65,6 +70,8 @@ Read these first:
 | | [large-transfers](large-transfers.md) | I/O threads in the gateway, page faults, and why there is no `vmsplice` |
 | | [wide-workloads](wide-workloads.md) | Image copies, trims and block status |
 | Operation | [command-line](command-line.md) | Command line, configuration and HTTP |
+| | [versions](versions.md) | Refusing earlier releases; version ranges; stored data |
+| | [addresses-and-peer-discovery](addresses-and-peer-discovery.md) | The advertised address, names and the peer cache |
 | | [cold-start](cold-start.md) | Clients that arrive before the first election |
 | | [pool-listing](pool-listing.md) | Listing thousands of pools |
 | | [server-identity](server-identity.md) | Changed racks, duplicate names, and the state of a pool without a manager |

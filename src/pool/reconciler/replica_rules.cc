@@ -43,7 +43,7 @@ bool meets_target(const ShardEditor& editor, const proto::GrantRecord& replica) 
 
 // Only the grants of replicas limit the growth of volumes.
 bool covers_volumes(const ShardEditor& editor, const proto::GrantRecord& record) {
-  return record.grant().capacity_bytes() >= editor.get_state().get_allocated_bytes()[editor.get_index()];
+  return record.grant().capacity_bytes() >= editor.get_state().get_min_grant_bytes(editor.get_index());
 }
 
 // The state may have changed since the auction that chose the intent.

@@ -64,7 +64,7 @@ GrantAmounts ReconcileContext::get_guaranteed_amounts(uint32_t shard_index) cons
   proto::PoolTarget next_target = state.get_target();
   next_target.set_copies(std::min(next_target.copies(), target.copies()));
   amounts = get_lower_amounts(get_target_amounts(next_target), get_target_amounts(target));
-  amounts.capacity_bytes = std::max({capacity_bytes, kBlockBytes, state.get_allocated_bytes()[shard_index]});
+  amounts.capacity_bytes = std::max({capacity_bytes, kBlockBytes, state.get_min_grant_bytes(shard_index)});
   return amounts;
 }
 
@@ -126,10 +126,10 @@ proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) 
 }
 
 uint64_t ShardEditor::get_min_replica_bytes() const {
-  const uint64_t allocated_bytes = context_.state.get_allocated_bytes()[get_index()];
-  if (!context_.state.get_header().has_previous_target()) return allocated_bytes;
+  const uint64_t min_bytes = context_.state.get_min_grant_bytes(get_index());
+  if (!context_.state.get_header().has_previous_target()) return min_bytes;
   const uint64_t guaranteed_bytes = context_.get_guaranteed_bytes();
-  return std::max(allocated_bytes, scale_bytes(get_held_bytes(context_.state.get_shards()[get_index()]),
+  return std::max(min_bytes, scale_bytes(get_held_bytes(context_.state.get_shards()[get_index()]),
                                                guaranteed_bytes, guaranteed_bytes + context_.surplus_bytes));
 }
 

@@ -88,6 +88,39 @@ std::vector<uint64_t> compute_allocated_bytes(const ReplicatedState& state, cons
   return allocated_bytes;
 }
 
+// Returns, by shard_index, the capacity that the objects need once `volume` is created or has grown.
+std::vector<uint64_t> compute_object_capacities(const ReplicatedState& state, const proto::VolumeLayout& volume) {
+  std::vector<uint64_t> stored_bytes(state.get_shards().size());
+  if (const auto* stored = state.find_volume(VolumeId{volume.volume_id()})) add_allocated_bytes(*stored, stored_bytes);
+  std::vector<uint64_t> byte_counts(stored_bytes.size());
+  add_allocated_bytes(volume, byte_counts);
+  for (size_t index = 0; index < byte_counts.size(); ++index) {
+    const bool is_new_object = byte_counts[index] > 0 && stored_bytes[index] == 0;
+    byte_counts[index] = compute_object_capacity(state.get_object_counts()[index] + (is_new_object ? 1 : 0));
+  }
+  return byte_counts;
+}
+
+// The manager resizes the grants after a command with a plan, so it needs one if the objects of `volume` decide a size.
+void maybe_repeat_plan(const ReplicatedState& state, const proto::VolumeLayout& volume, proto::PoolCommand& command) {
+  const std::vector<uint64_t> capacities = compute_object_capacities(state, volume);
+  if (!command.has_plan() && !std::ranges::equal(capacities, state.get_plan().capacity_bytes(), std::less_equal()))
+    *command.mutable_plan() = state.get_plan();
+}
+
+Status check_object_capacity(const ReplicatedState& state, const proto::PoolCommand& command) {
+  const std::vector<uint64_t> capacities = compute_object_capacities(state, command.volumes(0));
+  uint64_t missing_bytes = 0;
+  for (const auto& [index, excess_bytes] : compute_excess_bytes(state, command)) {
+    missing_bytes += capacities[index] - std::min(capacities[index], get_held_bytes(state.get_shards()[index]));
+  }
+  if (missing_bytes == 0) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("pool {} needs {} more capacity to index its volumes, which take at least {} in each of their "
+                  "shards, but its servers are sold out; delete volumes or pools, or add servers",
+                  state.get_header().name(), format_size(missing_bytes), format_size(compute_object_capacity(2))));
+}
+
 // Adds the grown volume to `command`, and raises the capacity of shards whose free space was less than a stripe.
 Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume, uint64_t size_bytes,
                         proto::PoolCommand& command) {
@@ -114,6 +147,7 @@ Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume
     *command.mutable_plan() = plan_shards(state.get_target().capacity_bytes(), count_planned_shards(state.get_plan()),
                                           std::move(allocated_bytes));
   }
+  maybe_repeat_plan(state, volume, command);
   replication::compact_volume(*command.add_volumes() = std::move(volume));
   return absl::OkStatus();
 }
@@ -139,11 +173,13 @@ std::map<uint32_t, uint64_t> compute_excess_bytes(const ReplicatedState& state, 
   std::map<uint32_t, uint64_t> excess_bytes;
   for (const proto::VolumeLayout& volume : command.volumes()) {
     const std::vector<uint64_t> allocated_bytes = compute_allocated_bytes(state, volume);
+    const std::vector<uint64_t> object_capacities = compute_object_capacities(state, volume);
     for (const proto::ShardRecord& shard : state.get_shards()) {
       const uint32_t index = shard.shard_index();
       const uint64_t held_bytes = get_held_bytes(shard);
-      if (allocated_bytes[index] > std::max(held_bytes, state.get_allocated_bytes()[index]))
-        excess_bytes[index] = allocated_bytes[index] - held_bytes;
+      const uint64_t required_bytes = std::max(allocated_bytes[index], object_capacities[index]);
+      if (required_bytes > std::max(held_bytes, state.get_min_grant_bytes(index)))
+        excess_bytes[index] = required_bytes - held_bytes;
     }
   }
   return excess_bytes;
@@ -268,11 +304,12 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
       state, "volume_created", fmt::format("created volume {} with {}", request.name(), format_size(*size_bytes)));
   command.mutable_header()->set_next_volume_id(header.next_volume_id() + 1);
   record_request(command, request.request_id());
-  // Stripes of one block always fit.
+  // Stripes of one block always fit the free bytes, but smaller stripes never need fewer objects.
   for (;; volume.set_stripe_blocks(volume.stripe_blocks() / 2)) {
     proto::PoolCommand candidate = command;
     FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, volume, *size_bytes, candidate));
     if (can_raise_grants || compute_excess_bytes(state, candidate).empty()) return candidate;
+    FEDPOOL_RETURN_IF_ERROR(check_object_capacity(state, candidate));
   }
 }
 
@@ -294,6 +331,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
             fmt::format("resized volume {} to {}", request.name(), format_size(*size_bytes)));
   FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, *volume, *size_bytes, command));
   if (can_raise_grants || compute_excess_bytes(state, command).empty()) return command;
+  FEDPOOL_RETURN_IF_ERROR(check_object_capacity(state, command));
   return absl::ResourceExhaustedError(
       fmt::format("the volume's stripes of {} do not fit the free fragments of pool {}, whose servers are sold out; "
                   "raise the pool's --capacity, or choose a smaller --size",
@@ -306,6 +344,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
   proto::PoolCommand command = make_header_command(state, "volume_deleted", "deleted volume " + request.name());
   command.add_deleted_volume_ids(volume->volume_id());
+  maybe_repeat_plan(state, *volume, command);
   record_request(command, request.request_id());
   return command;
 }

@@ -28,6 +28,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
                                         const std::function<uint32_t(const proto::PoolTarget&)>& choose_shard_count);
 // If the free space is in fragments smaller than a stripe, these two plan more capacity for some shards than they hold.
 // Unless `can_raise_grants`, a new volume gets smaller stripes instead, and a resize fails with kResourceExhausted.
+// Both then also fail if a grant lacks the capacity for a further object; see compute_object_capacity().
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request,
                                         bool can_raise_grants = true);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request,

@@ -42,9 +42,10 @@ void add_counters(proto::PoolCounters& total, const proto::PoolCounters& added) 
 ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
     : snapshot_(std::move(snapshot)),
       allocated_bytes_(snapshot_.shards_size()),
+      object_counts_(snapshot_.shards_size()),
       volume_change_base_(snapshot_.catalog_revision()) {
   for (proto::VolumeLayout& volume : *snapshot_.mutable_volumes()) {
-    add_allocated_bytes(volume, allocated_bytes_);
+    add_allocation(volume, 1);
     replication::compact_volume(volume);
   }
   std::ranges::for_each(*snapshot_.mutable_shards(), convert_stored_shard);
@@ -63,6 +64,7 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
       snapshot_.add_shards()->set_shard_index(index);
     }
     allocated_bytes_.resize(snapshot_.shards_size());
+    object_counts_.resize(snapshot_.shards_size());
   }
   for (const proto::ShardRecord& shard : command.shards()) apply_shard(shard);
   const bool has_volume_change = !command.volumes().empty() || !command.deleted_volume_ids().empty();
@@ -99,7 +101,7 @@ void ReplicatedState::apply_volumes(const proto::PoolCommand& command) {
   for (const uint32_t volume_id : command.deleted_volume_ids()) {
     const auto stored = find_volume_position(volumes, volume_id);
     if (stored == volumes.end() || stored->volume_id() != volume_id) continue;
-    subtract_allocated_bytes(*stored);
+    add_allocation(*stored, -1);
     volumes.erase(stored);
     record_volume_change(volume_id);
   }
@@ -108,8 +110,8 @@ void ReplicatedState::apply_volumes(const proto::PoolCommand& command) {
     proto::VolumeLayout& stored = position != volumes.end() ? *position : *volumes.Add();
     FEDPOOL_CHECK(stored.volume_id() == 0 || stored.volume_id() == volume.volume_id(),
                   "the new volume_id={} is below volume_id={}", volume.volume_id(), stored.volume_id());
-    subtract_allocated_bytes(stored);
-    add_allocated_bytes(volume, allocated_bytes_);
+    add_allocation(stored, -1);
+    add_allocation(volume, 1);
     replication::compact_volume(stored = volume);
     record_volume_change(volume.volume_id());
   }
@@ -141,10 +143,17 @@ void ReplicatedState::append_events(const proto::PoolCommand& command) {
   if (events.size() > kMaxEventCount) events.DeleteSubrange(0, events.size() - kMaxEventCount);
 }
 
-void ReplicatedState::subtract_allocated_bytes(const proto::VolumeLayout& volume) {
+void ReplicatedState::add_allocation(const proto::VolumeLayout& volume, int sign) {
   std::vector<uint64_t> volume_bytes(allocated_bytes_.size());
   add_allocated_bytes(volume, volume_bytes);
-  std::ranges::transform(allocated_bytes_, volume_bytes, allocated_bytes_.begin(), std::minus());
+  for (size_t index = 0; index < volume_bytes.size(); ++index) {
+    allocated_bytes_[index] += sign * volume_bytes[index];
+    object_counts_[index] += volume_bytes[index] > 0 ? sign : 0;
+  }
+}
+
+uint64_t ReplicatedState::get_min_grant_bytes(uint32_t shard_index) const {
+  return std::max(allocated_bytes_[shard_index], compute_object_capacity(object_counts_[shard_index]));
 }
 
 const proto::VolumeLayout* ReplicatedState::find_volume(VolumeId volume_id) const {
@@ -168,8 +177,9 @@ proto::Grant ReplicatedState::make_required_grant(uint32_t shard_index) const {
 }
 
 proto::Grant ReplicatedState::make_grant(uint32_t shard_index, double traffic_fraction) const {
-  return market::make_replica_grant(get_pool_id(), shard_index, get_target(), get_plan().capacity_bytes(shard_index),
-                                    traffic_fraction);
+  const uint64_t capacity_bytes =
+      std::max(get_plan().capacity_bytes(shard_index), compute_object_capacity(object_counts_[shard_index]));
+  return market::make_replica_grant(get_pool_id(), shard_index, get_target(), capacity_bytes, traffic_fraction);
 }
 
 proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& selection) const {

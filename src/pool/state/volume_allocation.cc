@@ -82,6 +82,10 @@ void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<u
   volume.set_size_bytes(size_bytes);
 }
 
+uint64_t compute_object_capacity(uint64_t object_count) {
+  return (std::max<uint64_t>(object_count, 1) - 1) * kMinStripeBytes;
+}
+
 void add_allocated_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> allocated_bytes) {
   const uint64_t stripe_bytes = volume.stripe_blocks() * kBlockBytes;
   // Only the last stripe can be partial, and it belongs to the last shard of the last segment.

@@ -18,6 +18,10 @@ uint64_t choose_stripe_bytes(uint64_t volume_bytes, uint64_t capacity_bytes, siz
 // fragments smaller than a stripe, some shards get less than one stripe more than they have free.
 void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<uint64_t> free_bytes);
 
+// Each volume with a stripe in a shard is one object in the stores of its replicas, whose indexes hold one object per
+// 64 KiB. Returns the capacity that a grant needs for `object_count`; its first object is free.
+uint64_t compute_object_capacity(uint64_t object_count);
+
 // Adds the bytes that each shard stores for the volume once it is fully written.
 void add_allocated_bytes(const proto::VolumeLayout& volume, std::span<uint64_t> allocated_bytes);
 

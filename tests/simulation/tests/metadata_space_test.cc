@@ -54,12 +54,40 @@ TEST(MetadataSpace, RefusesVolumesThatDoNotFit) {
   const PoolId pool_id = cluster.create_pool(kSmallPool);
   cluster.create_pool({.name = "other", .capacity_bytes = 5 * kMiB, .iops = 10, .volume_bytes = 0});
   cluster.create_pool({.name = "empty", .capacity_bytes = kMiB, .iops = 10, .volume_bytes = 0});
+  // The indexes would otherwise be full first.
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    store::Store& store = server.get_instance()->get_store();
+    fill_metadata(cluster, store, store.get_metadata_used_bytes() + 48 * kKiB);
+  }
   EXPECT_THAT(create_volumes(cluster, "other", 1024, kBlockBytes),
               has_error(StatusCode::kResourceExhausted, "of metadata space"));
   EXPECT_OK(cluster.write_block(pool_id, 0, make_block(1)));
   ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("other")));
   cluster.advance_time(40s);
   EXPECT_OK(create_volumes(cluster, "empty", 200, kBlockBytes));
+}
+
+TEST(IndexSpace, HoldsEveryAcceptedVolumeAndIsReturnedByADeletion) {
+  LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1, .hardware = {.device_bytes = 32 * kMiB}});
+  const PoolId pool_id =
+      cluster.create_pool({.capacity_bytes = 16 * kMiB, .iops = 100, .p99 = 500ms, .copy_count = 1, .volume_bytes = 0});
+  const Buffer data = Buffer::copy_from(make_block(1));
+  int volume_count = 0;
+  Status status;
+  for (;; ++volume_count) {
+    const std::string name = fmt::format("v{}", volume_count);
+    status = cluster.run_task(cluster.get_admin().create_volume("db", name, kBlockBytes)).status();
+    if (!status.ok()) break;
+    ASSERT_OK(cluster.run_task(cluster.get_gateways().front().write("db", name, 0, data))) << name;
+  }
+  EXPECT_THAT(status, has_error(StatusCode::kResourceExhausted, "more capacity to index its volumes"));
+  EXPECT_GT(volume_count * 64 * kKiB, 29 * kMiB);
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 5s));
+  for (int index = 0; index < volume_count; ++index) {
+    ASSERT_OK(cluster.run_task(cluster.get_admin().delete_volume("db", fmt::format("v{}", index), /*is_forced=*/true)));
+  }
+  cluster.advance_time(5s);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).granted_bytes(), 16 * kMiB);
 }
 
 TEST(MetadataSpace, RepairsEveryAcceptedPool) {

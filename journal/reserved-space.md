@@ -47,6 +47,17 @@ addition to the data, where the former 0.5% included it.
 A repair that fits its rack still ends. The standby data of a shard is at most its size, so the next repair fits whenever all of them and
 one shard do, and each one that ends frees its standby's data. `ConcurrentBackfills.EndAlthoughWritesOutrunThem` fills a server to 94%.
 
+## Objects and last stripes
+
+| Problem | Option | Verdict |
+|---|---|---|
+| More than one object per 64 KiB fills the index | An object count in every bid, price, eviction and repacking | Not built: a third dimension in each, for a limit that only volumes below a stripe reach. |
+| | **A grant has at least 64 KiB per object** | Chosen. Repairs and moves obey it unchanged. A disk of 32 MiB accepts 479 volumes of 4 KiB, all writable; before, the 933rd failed its first write. The first object is free, or every pool with tiny shards would resize its grants for its first volume. |
+| Sold-out servers refuse a resize within the capacity | One more stripe in every grant | Not built: 0.25% of a large grant, but 5% on disks of 64 MiB, and a volume's partial last stripe can still exceed it. |
+| | **The ledger grants the rounding from the reserve for repairs** | Chosen. It also ends the race in which another pool bought the last bytes between the bid and the award. |
+
+Metadata is not yet a dimension of the ledger, so the shares of `MetadataUse` remain.
+
 ## Cost
 
 Simulated with `slo_benchmark`. The seed also draws the failed server, so the runs of `three_racks` are paired by the lower bound of the

@@ -64,7 +64,9 @@ class Manager {
     PoolLog::CommandFactory make_change = [&] { return make_command(context_.state, request); };
     if constexpr (requires { request.size_bytes(); }) {
       co_await wait_for_capacity();
-      if (!co_await can_acquire_excess_bytes(context_, make_change().value_or(proto::PoolCommand())))
+      // A new volume can take smaller stripes instead.
+      constexpr bool kMayUseReserve = std::is_same_v<Request, proto::ResizeVolumeRequest>;
+      if (!co_await can_acquire_excess_bytes(context_, make_change().value_or(proto::PoolCommand()), kMayUseReserve))
         make_change = [&] { return make_command(context_.state, request, /*can_raise_grants=*/false); };
     }
     // The loss of any other change is visible, but that of a revocation silently readmits a key.

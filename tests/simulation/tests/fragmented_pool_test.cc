@@ -1,7 +1,5 @@
 // Volumes whose sizes are no multiples of a stripe, up to the capacity of their pool.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -59,16 +57,31 @@ TEST_F(FragmentedPool, IsFilledByANewVolumeOnSoldOutServers) {
   EXPECT_TRUE(is_healthy());
 }
 
-TEST_F(FragmentedPool, RefusesOnlyAResizeThatExceedsAGrantOnSoldOutServers) {
+TEST_F(FragmentedPool, IsFilledByAResizeOnSoldOutServers) {
   sell_free_capacity();
-  EXPECT_THAT(resize_volume(2 * kVolumeBytes), has_error(absl::StatusCode::kResourceExhausted, "sold out"));
-  EXPECT_OK(resize_volume(2 * kVolumeBytes - kMiB));
+  ASSERT_OK(resize_volume(2 * kVolumeBytes));
   EXPECT_TRUE(is_healthy());
 }
 
-TEST_F(FragmentedPool, KnownIssueSoldOutServersRefuseAResizeWithinTheCapacity) {
+TEST_F(FragmentedPool, RefusesOnlyAResizeThatExceedsAGrantIfRepairsHaveTakenTheReserve) {
   sell_free_capacity();
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(resize_volume(2 * kVolumeBytes)), "sold out");
+  for (const SimulatedServer& server : cluster_.get_servers()) {
+    const proto::Bid bid = server.get_instance()->get_ledger().get_bid();
+    proto::AwardRequest request;
+    request.set_server_id(bid.server().server_id());
+    request.set_pool_id(1);
+    request.set_priority(proto::GRANT_PRIORITY_REPAIR);
+    proto::Grant& grant = *request.add_grants();
+    grant.set_grant_id(1);
+    grant.set_pool_id(1);
+    grant.set_p99_us(1'000'000);
+    grant.set_may_borrow_capacity(true);
+    grant.set_capacity_bytes(market::get_capacity_limit(bid, /*may_borrow_capacity=*/true) - bid.granted_bytes());
+    ASSERT_OK(cluster_.run_task(cluster_.get_admin_endpoint().call(bid.server().address(), request, 1s)));
+  }
+  EXPECT_THAT(resize_volume(2 * kVolumeBytes), has_error(absl::StatusCode::kResourceExhausted, "sold out"));
+  EXPECT_OK(resize_volume(2 * kVolumeBytes - kMiB));
+  EXPECT_TRUE(is_healthy());
 }
 
 }  // namespace

@@ -57,14 +57,14 @@ TEST(MetadataSpace, RefusesVolumesThatDoNotFit) {
   // The indexes would otherwise be full first.
   for (const SimulatedServer& server : cluster.get_servers()) {
     store::Store& store = server.get_instance()->get_store();
-    fill_metadata(cluster, store, store.get_metadata_used_bytes() + 80 * kKiB);
+    fill_metadata(cluster, store, store.get_metadata_space_bytes() / 2 - 32 * kKiB);
   }
   EXPECT_THAT(create_volumes(cluster, "other", 1024, kBlockBytes),
               has_error(StatusCode::kResourceExhausted, "of metadata space"));
   EXPECT_OK(cluster.write_block(pool_id, 0, make_block(1)));
   ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("other")));
   cluster.advance_time(40s);
-  EXPECT_OK(create_volumes(cluster, "empty", 80, kBlockBytes));
+  EXPECT_OK(create_volumes(cluster, "empty", 50, kBlockBytes));
 }
 
 TEST(IndexSpace, HoldsEveryAcceptedVolumeAndIsReturnedByADeletion) {

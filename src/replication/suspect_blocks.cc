@@ -80,10 +80,10 @@ void SuspectBlocks::set_repair_result(RepairResult result) {
 void SuspectBlocks::fill_status(ReplicaStatus& status) const {
   status.corrupt_block_count = std::max<size_t>(blocks_.size(), scan_cursor_ ? 1 : 0);
   status.corrupt_ranges = repair_result_.ranges;
-  // The scan may still find blocks that a peer can repair.
-  if (scan_cursor_ && !is_full()) return;
+  // A peer may be able to repair the blocks that the scan has yet to find, also while it waits for memory.
+  if (scan_cursor_) return;
   status.searched_grant_ids = repair_result_.searched_grant_ids;
-  status.retained_grant_ids = scan_cursor_ ? status.searched_grant_ids : repair_result_.retained_grant_ids;
+  status.retained_grant_ids = repair_result_.retained_grant_ids;
 }
 
 }  // namespace fedpool::replication

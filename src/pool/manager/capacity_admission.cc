@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kBidTimeout = 500ms;
 
 // Judges a silent server by its last gossiped offer. A repair replaces one that has none.
-Task<bool> has_free_bytes(const ServerContext& local, proto::ServerRef server, uint64_t byte_count, bool may_use_reserve) {
+Task<bool> has_free_bytes(const ServerContext& local, proto::ServerRef server, uint64_t byte_count,
+                          bool may_use_reserve) {
   const auto response = co_await local.endpoint.call(server.address(), proto::BidRequest(), kBidTimeout);
   if (response.ok()) {
     const proto::Bid& bid = response->bid();

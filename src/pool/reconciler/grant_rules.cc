@@ -116,8 +116,8 @@ void resize_grant(ShardEditor& editor, const proto::GrantRecord& record, const G
       raised.capacity_bytes = (is_for_repair ? repair_amounts : growth_amounts).capacity_bytes;
     }
     LedgerSteps& steps = get_ledger_steps(editor, record);
-    proto::Grant& award =
-        (is_for_repair ? steps.repair_awards : steps.growth_awards).emplace_back(replace_amounts(record.grant(), raised));
+    proto::Grant& award = (is_for_repair ? steps.repair_awards : steps.growth_awards)
+                              .emplace_back(replace_amounts(record.grant(), raised));
     // The stripes of the committed volumes may exceed the planned capacity.
     if (raised.capacity_bytes <= editor.get_state().get_min_grant_bytes(editor.get_index()))
       award.set_may_borrow_capacity(true);

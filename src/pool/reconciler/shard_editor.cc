@@ -129,8 +129,8 @@ uint64_t ShardEditor::get_min_replica_bytes() const {
   const uint64_t min_bytes = context_.state.get_min_grant_bytes(get_index());
   if (!context_.state.get_header().has_previous_target()) return min_bytes;
   const uint64_t guaranteed_bytes = context_.get_guaranteed_bytes();
-  return std::max(min_bytes, scale_bytes(get_held_bytes(context_.state.get_shards()[get_index()]),
-                                               guaranteed_bytes, guaranteed_bytes + context_.surplus_bytes));
+  return std::max(min_bytes, scale_bytes(get_held_bytes(context_.state.get_shards()[get_index()]), guaranteed_bytes,
+                                         guaranteed_bytes + context_.surplus_bytes));
 }
 
 GrantAmounts ShardEditor::get_repair_amounts(const proto::GrantRecord& record) const {

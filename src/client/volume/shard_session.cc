@@ -60,8 +60,8 @@ Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumR
 
 Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
                                                         const RequestOptions& options) {
-  // Its client may have closed unnoticed, so the write must not take effect after this read.
-  while (!ownership.has_ended() && find_preceding_write(ownership, blocks)) {
+  while (!ownership.has_ended() && overtake_preceding_writes(ownership, blocks)) {
+    FEDPOOL_COVER("client.read_waits_for_earlier_connection");
     co_await ownership.get_readable_condition().wait();
   }
   Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
@@ -93,13 +93,15 @@ void ShardSession::record_new_connection() {
   for (PendingWrite& write : pending_writes_) write.precedes_connection = true;
 }
 
-std::optional<Version> ShardSession::find_preceding_write(const Ownership& ownership, BlockRange blocks) const {
-  for (const PendingWrite& write : pending_writes_) {
-    if (write.precedes_connection && write.blocks.overlaps(blocks) && !ownership.is_readable(write.version)) {
-      return write.version;
-    }
+bool ShardSession::overtake_preceding_writes(const Ownership& ownership, BlockRange blocks) {
+  bool is_any_in_flight = false;
+  for (PendingWrite& write : pending_writes_) {
+    if (!write.precedes_connection) break;
+    if (!write.blocks.overlaps(blocks)) continue;
+    write.is_overtaken = true;
+    is_any_in_flight |= !ownership.is_readable(write.version);
   }
-  return std::nullopt;
+  return is_any_in_flight;
 }
 
 ShardSession::PendingWrite* ShardSession::find_pending_write(const Ownership& ownership, Version version) {
@@ -168,6 +170,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       if (absl::IsCancelled(whole_blocks.status())) continue;
     }
     may_be_stored |= attempt && attempt->may_be_stored();
+    if (!pending.is_linked()) pending_writes_.push_back(pending);
+    pending.is_overtaken = false;
     record_writer(origin, write.blocks);
     const uint64_t conflict_number = conflict_number_;
     const uint64_t fence_number = std::max(conflict_number, get_fence_number(*admission->ownership));
@@ -184,7 +188,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       }
       FEDPOOL_CO_RETURN_IF_ERROR(status);
       was_proof_late |= !admission.ok();
-      if (!admission.ok() || admission->ownership->has_ended()) continue;
+      if (!admission.ok() || admission->ownership->has_ended() || pending.is_overtaken) continue;
     }
     extension.reset();
     if (origin.is_superseded(conflict_number)) co_return absl::AbortedError("the client has connected again");
@@ -210,7 +214,6 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       sent.data = *std::move(whole_blocks);
     }
     sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
-    if (!pending.is_linked()) pending_writes_.push_back(pending);
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     const TimePoint send_time = gateway.runtime.get_time();

@@ -32,8 +32,8 @@ class ShardSession {
   Task<Status> open_epoch(TimePoint deadline);
   // Requires that other origins are confirmed anew before they write `blocks`. write_blocks() calls it.
   void record_writer(const RequestOrigin& origin, BlockRange blocks);
-  // Requires that every origin is confirmed anew before it writes.
-  // Later reads also wait for the writes that have been sent by now.
+  // Requires that every origin is confirmed anew before it writes. The client may have closed an earlier connection
+  // unnoticed, so no write that is pending by now takes effect after a later read, unless its origin is confirmed anew.
   void record_new_connection();
 
   [[nodiscard]] bool is_read_quorum_reachable() const;
@@ -48,13 +48,14 @@ class ShardSession {
   [[nodiscard]] std::optional<TimePoint> find_write_outage(TimePoint time) const;
 
  private:
-  // A write that has been sent and is not acknowledged.
+  // A write that has started the check of its origin, and is not acknowledged.
   struct PendingWrite : ListHook {
     const RequestOrigin& origin;
-    const Version& version;  // Of its latest attempt.
+    const Version& version;  // Of its latest attempt; zero before the first.
     BlockRange blocks;
     bool may_be_read = false;
-    bool precedes_connection = false;  // A connection has started since the first attempt.
+    bool precedes_connection = false;  // Set for a prefix of pending_writes_.
+    bool is_overtaken = false;         // A read has started since the latest check of `origin` began.
   };
 
   // Both fail as QuorumRead::read_contents().
@@ -62,8 +63,9 @@ class ShardSession {
                                             const RequestOptions& options);
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                            const RequestOptions& options);
-  // Returns the version of a write of `blocks` that precedes a connection and is not readable yet.
-  std::optional<Version> find_preceding_write(const Ownership& ownership, BlockRange blocks) const;
+  // For the writes of `blocks` that precede a connection: invalidates the running checks of their origins, and returns
+  // whether one of them has been sent and is not readable yet.
+  bool overtake_preceding_writes(const Ownership& ownership, BlockRange blocks);
   PendingWrite* find_pending_write(const Ownership& ownership, Version version);
   // Replaces the writes without a write quorum by what they have overwritten, where the members can show that. Those
   // would not survive the loss of fewer racks than copies.

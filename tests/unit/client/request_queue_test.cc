@@ -16,12 +16,14 @@ struct ClosingOrigin final : RequestOrigin {
   }
   Task<Status> wait_for_confirmation(uint64_t, uint64_t fence_count, std::optional<Duration>) const override {
     if (is_closed) co_return absl::AbortedError("closed");
+    if (answer_arrived != nullptr) co_await answer_arrived->wait();
     confirmed_fence_count = fence_count;
     co_return absl::OkStatus();
   }
 
   bool is_remote = false;
   bool is_closed = false;
+  Condition* answer_arrived = nullptr;  // Delays the result of a confirmation.
   mutable uint64_t confirmed_fence_count = 0;
 };
 
@@ -65,27 +67,95 @@ TEST_P(SecondConnection, ReadsNoLateWriteOfOneThatClosedBeforeItStarted) {
   EXPECT_EQ(read_block(gateway, 0), 1);
 }
 
-using NewConnection = ShardFixture;
+enum class LateWrite { kWholeBlock, kPartialBlock, kTrim };
+enum class FirstRequest { kRead, kBlockStatus, kPartialWrite, kTrim };
 
-TEST_F(NewConnection, ReadsNoLateWriteThatWasSentBeforeItStarted) {
-  create_shard(3, 1);
-  Gateway& gateway = add_gateway();
+// A remote client starts a write of kBlock, closes its connection unnoticed, and connects again.
+class NewConnection : public ShardFixture, public testing::WithParamInterface<std::tuple<LateWrite, FirstRequest>> {
+ protected:
+  static constexpr uint64_t kBlock = 1;
+  static constexpr uint64_t kOffset = kBlock * kBlockBytes;
+
+  void SetUp() override {
+    create_shard(3, 1);
+    origin.is_remote = true;
+    ASSERT_OK(write_blocks(add_gateway(), std::get<LateWrite>(GetParam()) == LateWrite::kTrim ? kBlock : 0, 1));
+  }
+
+  void start_late_write() {
+    gateways[0].tasks.spawn([this]() -> Task<> {
+      Volume& volume = gateways[0].volume;
+      const LateWrite kind = std::get<LateWrite>(GetParam());
+      const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kind == LateWrite::kWholeBlock ? kBlockBytes : 1, 2));
+      Task<Status> write =
+          kind == LateWrite::kTrim ? volume.write_zeroes(kOffset, kBlockBytes, origin) : volume.write(kOffset, data, origin);
+      (co_await write).IgnoreError();
+    });
+    simulation.advance_time(20ms);
+  }
+
+  bool read_is_zero() { return *simulation.run_task(gateways[0].volume.read(kOffset, 1)).value().data() == 0; }
+
+  // Returns whether the first request of the new connection shows that the first byte of kBlock is zero.
+  bool reconnect_client() {
+    Gateway& gateway = gateways[0];
+    origin.is_closed = true;
+    gateway.volume.add_connection();
+    switch (std::get<FirstRequest>(GetParam())) {
+      case FirstRequest::kBlockStatus:
+        return simulation.run_task(gateway.volume.get_allocation(kOffset, kBlockBytes)).value().front().is_zero;
+      case FirstRequest::kPartialWrite:
+        gateway.tasks.spawn([&gateway]() -> Task<> {
+          EXPECT_OK(co_await gateway.volume.write(kOffset + 1, Buffer::allocate_zeroed(1), gateway));
+        });
+        break;
+      case FirstRequest::kTrim:
+        gateway.tasks.spawn([&gateway]() -> Task<> {
+          EXPECT_OK(co_await gateway.volume.write_zeroes(kOffset, kBlockBytes, gateway));
+        });
+        simulation.advance_time(5s);
+        return true;
+      case FirstRequest::kRead:
+        break;
+    }
+    return read_is_zero();
+  }
+
   ClosingOrigin origin;
-  origin.is_remote = true;
-  ASSERT_OK(write_blocks(gateway, 0, 1));
-  for (Server& server : servers) server.device.get_options().min_latency = server.device.get_options().max_latency = 1s;
-  TaskScope tasks;
-  tasks.spawn([&]() -> Task<> {
-    (co_await gateway.volume.write(kBlockBytes, Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 2)), origin))
-        .IgnoreError();
-  });
-  simulation.advance_time(10ms);
+};
+INSTANTIATE_TEST_SUITE_P(
+    Requests, NewConnection,
+    testing::Combine(testing::Values(LateWrite::kWholeBlock, LateWrite::kPartialBlock, LateWrite::kTrim),
+                     testing::Values(FirstRequest::kRead, FirstRequest::kBlockStatus, FirstRequest::kPartialWrite,
+                                     FirstRequest::kTrim)));
 
-  origin.is_closed = true;
-  gateway.volume.add_connection();
-  const int first_value = read_block(gateway, 1);
+TEST_P(NewConnection, PrecedesNoWriteThatWasSentBeforeItStarted) {
+  for (Server& server : servers) server.device.get_options().min_latency = server.device.get_options().max_latency = 1s;
+  start_late_write();
+  const bool is_zero = reconnect_client();
   simulation.advance_time(10s);
-  EXPECT_EQ(read_block(gateway, 1), first_value);
+  EXPECT_EQ(read_is_zero(), is_zero);
+}
+
+TEST_P(NewConnection, PrecedesNoWriteThatIsBetweenTwoAttempts) {
+  const simulation::PartitionId partition = cut_links(gateways[0], {1, 2, 3});
+  start_late_write();
+  commit_config(replication::renew_config(config));
+  simulation.advance_time(2s);
+  simulation.get_network().heal(partition);
+  const bool is_zero = reconnect_client();
+  simulation.advance_time(10s);
+  EXPECT_EQ(read_is_zero(), is_zero);
+}
+
+TEST_P(NewConnection, PrecedesNoWriteWhoseConfirmationWasUnderWay) {
+  Condition answer_arrived(gateways[0].process);
+  origin.answer_arrived = &answer_arrived;
+  start_late_write();
+  const bool is_zero = reconnect_client();
+  answer_arrived.notify_all();
+  simulation.advance_time(10s);
+  EXPECT_EQ(read_is_zero(), is_zero);
 }
 
 TEST(RecentWriters, MissesNoConflict) {

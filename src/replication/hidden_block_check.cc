@@ -46,11 +46,11 @@ class HiddenBlockCheck {
       commit_states_.try_emplace(range.volume_id, member_.get_volume_state(range.volume_id).commit_state);
     }
     co_await contact_peers();
-    if (!quorum_->is_read_quorum(MemberSet(serving_peers_).set(own_index_), current_) || current_ == quorum_->get_all())
-      co_return std::nullopt;
+    if (!quorum_->is_read_quorum(MemberSet(serving_peers_).set(own_index_), current_)) co_return std::nullopt;
     for (const CorruptRange& range : void_ranges) {
       const MergedExtents extents = co_await resolve_range(range.volume_id, range.blocks);
-      const auto* hidden = std::ranges::find_if(extents, &MergedExtent::is_undecided);
+      const auto* hidden = std::ranges::find_if(
+          extents, [](const MergedExtent& extent) { return extent.is_undecided || extent.is_lost; });
       if (hidden == extents.end()) continue;
       FEDPOOL_COVER("replication.hidden_block_found");
       co_return CorruptRange{range.volume_id, hidden->blocks, /*is_lost=*/true};

@@ -22,7 +22,8 @@ MemberSet select_members_at_least(const VersionReports& reports, uint64_t block,
   return members;
 }
 
-enum class VoidVerdict { kIgnore, kUndecided, kAccept };
+// kRequired: no report can ever replace the void version.
+enum class VoidVerdict { kIgnore, kUndecided, kRequired };
 
 // `judge_void(block, highest void version, highest other version)` returns a VoidVerdict.
 template <typename VoidPredicate, typename VerdictFunction>
@@ -46,7 +47,7 @@ MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, V
       const VoidVerdict verdict = judge_void(piece.begin, highest_void.version, highest.version);
       if (verdict != VoidVerdict::kIgnore) highest = highest_void;
       highest.is_undecided = verdict == VoidVerdict::kUndecided;
-      highest.void_holders = verdict == VoidVerdict::kAccept ? highest_void.holders : hiding_members;
+      highest.void_holders = verdict == VoidVerdict::kRequired ? highest_void.holders : hiding_members;
     }
     highest.blocks = piece;
     merged.push_back(highest);
@@ -108,12 +109,15 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
     const bool can_decide_later =
         can_ignore_void_versions(block, later_version, reports.get_members() | absent, later_current);
     return can_decide_later && !FEDPOOL_PLANTED_BUG("accept_void_version") ? VoidVerdict::kUndecided
-                                                                           : VoidVerdict::kAccept;
+                                                                           : VoidVerdict::kRequired;
   };
   MergedExtents merged =
       merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, judge_void);
   for (MergedExtent& extent : merged) {
     extent.is_undecided |= is_missing_on_read_only_replica(extent, quorum) && !commit_state.is_settled(extent.version);
+    extent.is_lost = (extent.holders & extent.void_holders).any() && !extent.is_undecided &&
+                     commit_state.aborts_any_block({extent.version, extent.blocks}) &&
+                     !FEDPOOL_PLANTED_BUG("accept_void_version");
   }
   return merged;
 }

@@ -33,6 +33,8 @@ struct MergedExtent : Extent {
   // This version is void, and further reports could show what it has overwritten. Or it is not settled, and a
   // read-only replica lacks it.
   bool is_undecided = false;
+  // This version is aborted in one of the blocks, and no member can show what it has overwritten.
+  bool is_lost = false;
 };
 
 // An old disk may then hide that the replica has stored the version, or has aborted it under a higher epoch.
@@ -46,9 +48,10 @@ using MergedExtents = absl::InlinedVector<MergedExtent, 4>;
 // Returns the highest reported version of each block.
 MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& reports);
 
-// Returns the version that defines the contents of each block: the highest that is not void. A member with a void
-// version has overwritten what it held before, so if the other reports could miss an acknowledged write, the void
-// version is returned instead. `unreadable` will never supply the blocks. See docs/internals/failed-writes.md.
+// Returns the version that defines the contents of each block: the highest that is not void. A void version may hide
+// what its holder had before, so if the other reports could miss an acknowledged write, the void version is returned
+// instead. Unless it is then undecided or lost, it may have been acknowledged itself, and must be stored again.
+// `unreadable` will never supply the blocks. See docs/internals/failed-writes.md.
 MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
                                const ShardQuorum& quorum, MemberSet current, MemberSet unreadable = {});
 

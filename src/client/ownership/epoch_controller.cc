@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "base/check.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
 
@@ -14,6 +15,8 @@ constexpr Duration kMaxFenceTimeout = 2s;
 constexpr int kFenceRoundTripCount = 8;
 constexpr Duration kMinRetryDelay = 250us;
 constexpr Duration kMaxRetryDelay = 100ms;
+// Each settlement that fails for lack of space may store the tail again, which takes more.
+constexpr Duration kMaxSpaceRetryDelay = 1s;
 // From then on a fence waits for its turn. The first fence of a new session fails without any competitor, because it
 // does not know the epoch.
 constexpr int kMinConflictsForTurn = 2;
@@ -84,13 +87,15 @@ Task<> EpochController::run_epochs() {
       epoch_opened_.notify_all();
       co_await sleep_for(runtime, kMinRetryDelay);  // The notified requests fail first.
     } else if (route == state_.locator.get_route() && failure_count_++ > 0) {
-      const Duration delay = compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count_ - 2);
+      const Duration max_delay = absl::IsResourceExhausted(last_failure_) ? kMaxSpaceRetryDelay : kMaxRetryDelay;
+      const Duration delay = compute_backoff(kMinRetryDelay, max_delay, failure_count_ - 2);
       co_await sleep_for(runtime, runtime.get_random().add_jitter(delay));
     }
   }
 }
 
 Task<bool> EpochController::acquire_epoch() {
+  FEDPOOL_CHECK(active_count_ == 0, "active_count={} requests run during a fence", active_count_);
   const std::vector<VersionRange> known_seals = state_.commit_state.get_seals();
   ownership_ = std::make_shared<Ownership>(state_);
   // The holders may have lost these seals or left, and another owner may have found the sealed versions valid.
@@ -100,7 +105,7 @@ Task<bool> EpochController::acquire_epoch() {
   const Duration timeout = state_.gateway.endpoint.get_round_trip().extend_delay(
       compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), kFenceRoundTripCount);
   FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
-  // A seal that does not fit on a majority blocks writes, until a fence delivers it to every member and drops it.
+  // A seal that does not fit on a majority blocks the shard, until a fence delivers it to every member and drops it.
   if (has_discarded_seals && fence.has_quorum && fence.granted == ownership_->get_route().get_all() &&
       !fence.has_all_void_versions) {
     fence = co_await fence_members(*ownership_, {timeout, is_forced});

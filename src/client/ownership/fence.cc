@@ -135,7 +135,7 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index) {
 }
 
 Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state) {
-  const OwnerState& state = ownership.get_state();
+  OwnerState& state = ownership.get_state();
   const ShardRoute& route = ownership.get_route();
   proto::SealRequest request;
   request.set_volume_id(to_number(state.volume_id));
@@ -164,7 +164,10 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
     return !route.is_majority(sealed | expected) && route.is_majority(sealed | full);
   };
   co_await calls.wait_until([&] { return ownership.has_ended() || is_stored() || lacks_space(); });
-  if (is_stored()) co_return absl::OkStatus();
+  if (is_stored()) {
+    state.commit_state.merge(request.commit_state());
+    co_return absl::OkStatus();
+  }
   if (lacks_space())
     co_return absl::ResourceExhaustedError(fmt::format("{} members have no space for the seal", full.count()));
   co_return absl::UnavailableError(fmt::format("only {} members stored the seal", sealed.count()));

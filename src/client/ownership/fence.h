@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "client/ownership/ownership.h"
+#include "client/ownership/settlement_plan.h"
 
 namespace fedpool::client {
 
@@ -11,13 +12,8 @@ struct FenceOptions {
   bool is_forced = false;  // Depose a connected owner instead of waiting for its handover.
 };
 
-struct FenceResult {
+struct FenceResult : FenceReports {
   bool has_quorum = false;
-  MemberSet granted;
-  MemberSet current;
-  std::vector<ExtentList> tails;  // By member index.
-  // Whether the tails list every void version, because each member knew every seal.
-  bool has_all_void_versions = false;
   // A member waits for the owner of a lower epoch to hand over.
   bool is_blocked = false;
   uint64_t owner_gateway_id = 0;  // Of a connected owner that a refusal has named.
@@ -29,8 +25,8 @@ Task<FenceResult> fence_members(Ownership& ownership, FenceOptions options);
 // Returns whether the member has merged the owner's commit state, in memory.
 Task<bool> send_commit_state(Ownership& ownership, size_t member_index);
 
-// Stores `commit_state` durably on a majority, and on the other members if they respond. Fails with kResourceExhausted
-// if only space is lacking.
+// Stores `commit_state` durably on a majority, and on the other members if they respond, and then merges it into the
+// owner's. Fails with kResourceExhausted if only space is lacking.
 Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state);
 
 }  // namespace fedpool::client

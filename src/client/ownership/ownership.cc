@@ -1,5 +1,6 @@
 #include "client/ownership/ownership.h"
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
 
@@ -79,6 +80,7 @@ void Ownership::record_deletion(size_t member_index) {
 }
 
 void Ownership::mark_settled() {
+  FEDPOOL_CHECK(!is_settled_ && uncommitted_writes_.empty(), "epoch={:x} is settled twice or during a rewrite", epoch_);
   is_settled_ = true;
   advance_watermark();
   if (!has_ended_) state_.committed_versions.clear();
@@ -86,12 +88,6 @@ void Ownership::mark_settled() {
   // Only a search ends a read-only route, and requests that succeed start none.
   if ((route_->get_read_only_replicas() & current_members_).any() && !FEDPOOL_PLANTED_BUG("keep_read_only_route"))
     state_.locator.search_config();
-}
-
-bool Ownership::needs_rewrite(Version version) const {
-  const replication::CommitState& commit_state = state_.commit_state;
-  if (commit_state.is_void(version)) return true;
-  return !is_settled_ && version.epoch < epoch_ && !commit_state.is_settled(version) && !state_.is_committed(version);
 }
 
 void Ownership::start_write(UncommittedWrite& write) {
@@ -105,6 +101,8 @@ void Ownership::mark_readable(UncommittedWrite& write) {
 }
 
 void Ownership::commit_write(UncommittedWrite& write) {
+  FEDPOOL_CHECK(write.is_linked() && write.version.epoch == epoch_, "sequence={} is no uncommitted write of epoch={:x}",
+                write.version.sequence, epoch_);
   write.unlink();
   mark_readable(write);
   advance_watermark();

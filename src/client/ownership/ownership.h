@@ -27,10 +27,6 @@ struct OwnerState {
   // The versions above the watermark that this owner has committed in epochs in which a member was full. They need no
   // rewrite, for which the members may lack the space. Sorted and disjoint.
   std::vector<VersionRange> committed_versions;
-
-  [[nodiscard]] bool is_committed(Version version) const {
-    return replication::find_range(committed_versions, version) != nullptr;
-  }
 };
 
 // A write that has a version and no write quorum yet.
@@ -64,9 +60,6 @@ class Ownership : private RouteListener {
   void release_epoch();
   // Records that no earlier epoch has an unresolved write. From now on, the watermark follows the committed writes.
   void mark_settled();
-  [[nodiscard]] bool is_settled() const { return is_settled_; }
-  // Whether a block with `version` must be stored again before a read returns it.
-  [[nodiscard]] bool needs_rewrite(Version version) const;
 
   // The members last known to count in read quorums.
   [[nodiscard]] MemberSet get_current_members() const { return current_members_; }

@@ -23,14 +23,12 @@ class Settlement {
   // Checks `write` for conflicts in each later epoch, until it is unlinked or destroyed.
   void track_write(SentWrite& write) { sent_writes_.push_back(write); }
 
-  // Stores each block with an unsettled version again under the new epoch, and seals the earlier epochs unless every
-  // member has reported its tail. A block that is unreadable or does not fit is deferred: see
-  // docs/internals/failed-writes.md. Afterwards every version of an earlier epoch is settled or void, unless the seal
-  // does not fit; Ownership::is_settled() is then false. No other request may run meanwhile.
+  // Carries out plan_settlement() and plan_seals(). A block that is unreadable or does not fit is deferred. On success,
+  // every version of an earlier epoch is settled or void. No other request may run meanwhile.
   Task<Status> settle_epochs(OwnershipPtr ownership, const FenceResult& fence);
 
-  // For a request that needs another settlement, which also stores `blocks` again. Ends the epoch, or waits briefly if
-  // a settlement has just failed at that. The caller then repeats its request, unless `deadline` has passed.
+  // For a read that needs another settlement, which stores the void version of `blocks` again. Ends the epoch, or waits
+  // briefly if a settlement has just failed at that. The caller then repeats its request, unless `deadline` has passed.
   Task<Status> request_settlement(Ownership& ownership, BlockRange blocks, TimePoint deadline);
 
   // Whether the last settlement has run out of time for overwriting void versions.
@@ -58,11 +56,7 @@ class Settlement {
   IntrusiveList<SentWrite> sent_writes_;
   std::vector<BlockRange> requested_ranges_;
   std::vector<BlockRange> deferred_ranges_;
-  // Those in the tail take effect. A read quorum without their holders would have all their blocks stored again.
-  ExtentList long_trims_;
-  // They have versions that a read quorum could miss, and that no seal will abort. If the previous contents replaced
-  // such a version, its gateway would take those for a competing write.
-  MemberSet minority_holders_;
+  SettlementPlan plan_;
   std::set<uint64_t> own_epochs_;  // Since the oldest tracked write.
   SpaceShortage shortage_;
   bool has_failed_for_space_ = false;

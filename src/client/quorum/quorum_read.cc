@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "client/ownership/fence.h"
-#include "client/ownership/sealing.h"
 #include "replication/shaped_store.h"
 #include "runtime/parallel.h"
 
@@ -59,13 +59,15 @@ Task<Result<BlockContents>> QuorumRead::read_contents() {
         (needs_all_versions_ || std::ranges::any_of(required_, is_void_required))) {
       co_return co_await read_single_blocks();
     }
+    if (const auto* lost = std::ranges::find_if(required_, &MergedExtent::is_lost);
+        lost != required_.end() && mode_ != Mode::kAnyVersions) {
+      FEDPOOL_COVER("client.previous_contents_lost");
+      co_return absl::DataLossError(
+          fmt::format("no member of shard {} has what a failed write has overwritten in [{}, {})",
+                      route_.get_config().shard_index(), lost->blocks.begin, lost->blocks.end));
+    }
     if (!required_.empty()) {
-      if (std::optional<BlockContents> contents = assemble_contents()) {
-        if (ownership_.is_settled() && ownership_.get_state().commit_state.has_aborted_writes()) {
-          FEDPOOL_CO_RETURN_IF_ERROR(co_await abort_deferred_writes(ownership_, contents->extents));
-        }
-        co_return *std::move(contents);
-      }
+      if (std::optional<BlockContents> contents = assemble_contents()) co_return *std::move(contents);
     }
     if (mode_ == Mode::kData) request_data(timer, late);
     if (should_exclude_corrupt_holders(late)) {
@@ -237,6 +239,9 @@ std::optional<BlockContents> QuorumRead::assemble_contents() {
       data_pieces.back().first.end = extent.blocks.end;
     }
   }
+  FEDPOOL_CHECK(contents.get_blocks().begin == blocks_.begin && contents.get_blocks().end <= blocks_.end,
+                "[{}, {}) is no prefix of [{}, {})", contents.get_blocks().begin, contents.get_blocks().end,
+                blocks_.begin, blocks_.end);
   if (data_pieces.size() == 1 && data_pieces.front().first == blocks_) {
     contents.data = std::move(replies_[data_pieces.front().second].data);
   } else if (!data_pieces.empty()) {

@@ -29,9 +29,9 @@ class QuorumRead : private ReplyObserver {
   QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options,
              MemberSet awaited_members = {});
 
-  // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded or kDataLoss. Fails with
-  // kUnavailable if a block is corrupt or hidden by a void version, and its other holders are unreachable; a later read
-  // may succeed.
+  // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded, or kDataLoss for a lost block. Fails
+  // with kUnavailable if a block is corrupt or hidden by a void version, and its other holders are unreachable; a later
+  // read may succeed.
   Task<Result<BlockContents>> read_contents();
 
  private:

@@ -1,5 +1,6 @@
 #include "client/volume/shard_session.h"
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 #include "client/quorum/quorum_write.h"
 #include "client/quorum/unwritten_probe.h"
@@ -64,10 +65,11 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
     FEDPOOL_COVER("client.read_waits_for_earlier_connection");
     co_await ownership.get_readable_condition().wait();
   }
+  const replication::CommitState& commit_state = ownership.get_state().commit_state;
   Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
   if (!contents.ok()) co_return contents;
   for (const Extent& extent : contents->extents) {
-    if (ownership.needs_rewrite(extent.version)) {
+    if (commit_state.is_void(extent.version)) {
       FEDPOOL_COVER("client.void_version_required");
       FEDPOOL_CO_RETURN_IF_ERROR(
           co_await epochs_.get_settlement().request_settlement(ownership, extent.blocks, options.deadline));
@@ -84,7 +86,17 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
   if (std::ranges::any_of(contents->extents, is_pending) && !FEDPOOL_PLANTED_BUG("read_uncommitted_write")) {
     co_await skip_pending_writes(ownership, *contents, mode, options);
   }
+  if (commit_state.has_aborted_writes() && !ownership.has_ended()) {
+    if (const std::optional<replication::CommitState> sealed = plan_deferred_aborts(commit_state, contents->extents)) {
+      FEDPOOL_COVER("client.deferred_write_aborted");
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await seal_members(ownership, *sealed));
+    }
+  }
   if (ownership.has_ended()) co_return make_epoch_ended_error();
+  for (const Extent& extent : contents->extents) {
+    FEDPOOL_CHECK(!commit_state.is_void(extent.version), "epoch={:x} would return the void version {:x}.{}",
+                  ownership.get_epoch(), extent.version.epoch, extent.version.sequence);
+  }
   co_return contents;
 }
 
@@ -122,7 +134,7 @@ Task<> ShardSession::skip_pending_writes(Ownership& ownership, BlockContents& co
       options.skipped_sequence = extent.version.sequence;
       const Result<BlockContents> prior = co_await QuorumRead(ownership, extent.blocks, mode, options).read_contents();
       const auto is_usable = [&](const Extent& other) {
-        return other.version < extent.version && !ownership.needs_rewrite(other.version);
+        return other.version < extent.version && !ownership.get_state().commit_state.is_void(other.version);
       };
       if (prior.ok() && prior->get_blocks() == extent.blocks && std::ranges::all_of(prior->extents, is_usable)) {
         append_contents(contents, blocks, *prior);
@@ -165,7 +177,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     // The settlement of a new epoch can change the rest of a block, so each attempt reads it again. The client may
     // reconnect during that read, so the checks of `origin` follow it.
     Result<Buffer> whole_blocks = Buffer();
-    if (write.is_partial() && admission->ownership->is_settled()) {
+    if (write.is_partial()) {
       whole_blocks = co_await fill_partial_blocks(*admission->ownership, write, options);
       if (absl::IsCancelled(whole_blocks.status())) continue;
     }
@@ -201,18 +213,15 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       FEDPOOL_COVER("client.write_conflict");
       co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
     }
-    // The watermark stands still without a seal, so each later settlement would have to store the write again.
-    if (!admission->ownership->is_settled()) {
-      FEDPOOL_CO_RETURN_IF_ERROR(
-          co_await epochs_.get_settlement().request_settlement(*admission->ownership, {}, options.deadline));
-      continue;
-    }
     if (may_be_stored) FEDPOOL_COVER("client.write_sent_again");
     if (write.is_partial()) {
       if (should_repeat_read(whole_blocks.status())) continue;
       if (!whole_blocks.ok()) co_return whole_blocks.status();
       sent.data = *std::move(whole_blocks);
     }
+    FEDPOOL_CHECK(lock->is_granted() && (sent.data.empty() || sent.data.size() == sent.blocks.size() * kBlockBytes),
+                  "the write of [{}, {}) with size={} lacks its lock or whole blocks", sent.blocks.begin,
+                  sent.blocks.end, sent.data.size());
     sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);

@@ -102,6 +102,34 @@ TEST_F(AbortedWrite, DoesNotTakeEffectAfterARemoval) {
   EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
 }
 
+// Version 0.4.1 released the previous contents on a full disk.
+TEST_F(AbortedWrite, BlockIsLostIfItsPreviousContentsExistNowhere) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  cut_links(writer, {1});
+  commit_value(writer, 2);
+  write_only_to_first_server(writer, 9);
+  make_writes_irreversible(0);
+  abort_write(2);
+  servers[0].process.pause();
+  for (const size_t index : {2, 3}) remove_server(index);
+  servers[0].process.resume();
+  Gateway& gateway = add_gateway();
+  EXPECT_TRUE(absl::IsDataLoss(simulation.run_task(gateway.volume.read(kBlock * kBlockBytes, 1)).status()));
+
+  // The loss outlasts a repair and the fences that drop seals, until a write replaces the block.
+  commit_config(replication::begin_move(config, make_members({0, 1, 4})));
+  while (!config.next_replicas().empty()) ASSERT_NO_FATAL_FAILURE(converge_shard());
+  commit_config(replication::set_standbys(config, make_members({5})));
+  ASSERT_NO_FATAL_FAILURE(converge_shard());
+  EXPECT_EQ(read_block(gateway, kProbeBlock), 2);
+  simulation.advance_time(10s);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), kFailedRead);
+  ASSERT_OK(write_blocks(gateway, kBlock, 3));
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 3);
+}
+
 TEST_F(AbortedWrite, DoesNotTakeEffectAfterARebootOfBothReplicas) {
   store_aborted_write(2);
   for (const size_t index : {0, 1}) stop_server(index);
@@ -347,7 +375,6 @@ TEST_F(AbortedWrite, SealOfAMinorityBlocksNoWriteOfAlternatingGateways) {
   Gateway& sealer = add_gateway();
   Gateway& reader = add_gateway();
   servers[0].process.pause();
-  ASSERT_EQ(read_block(sealer, kBlock), 1);
   reader.tasks.spawn([&]() -> Task<> {
     while (true) (co_await reader.volume.read(kBlock * kBlockBytes, kBlockBytes)).IgnoreError();
   });
@@ -521,9 +548,8 @@ TEST_F(AbortedWrite, SealOfALongTailHidesNoAcknowledgedWriteFromTheDeposedOwner)
   EXPECT_THAT(*value, testing::AnyOf(2, kFailedRead));
 }
 
-using KnownIssue = AbortedWrite;
-
-TEST_F(KnownIssue, FailedWriteInALongTailHidesItsBlock) {
+// A gateway of 0.4.1 may have left a tail of any length.
+TEST_F(AbortedWrite, HidesNoBlockInATailAboveTheLimit) {
   create_shard(3, 1);
   Gateway& writer = add_gateway();
   commit_value(writer, 1);
@@ -532,14 +558,14 @@ TEST_F(KnownIssue, FailedWriteInALongTailHidesItsBlock) {
   for (const size_t index : {1, 2}) {
     store::Store& store = *servers[index].instance->store;
     const store::ObjectId object_id{servers[index].grant_id, volume_id};
-    for (uint64_t block = 0; block < 600; block += 2) {
+    for (uint64_t block = 0; block < 2000; block += 2) {
       ASSERT_OK(simulation.run_task(
           store.write_blocks({object_id, {block, block + 1}, {store.get_watermark(object_id).epoch, 100 + block}})));
     }
   }
   abort_write(1);
   for (const size_t index : {2, 3}) stop_server(index);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(add_gateway(), kBlock), 1), "Which is: -1");
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
 }
 
 class DeposedWriter : public ShardFixture, public testing::WithParamInterface<bool> {};

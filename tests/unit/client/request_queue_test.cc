@@ -87,8 +87,8 @@ class NewConnection : public ShardFixture, public testing::WithParamInterface<st
       Volume& volume = gateways[0].volume;
       const LateWrite kind = std::get<LateWrite>(GetParam());
       const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kind == LateWrite::kWholeBlock ? kBlockBytes : 1, 2));
-      Task<Status> write =
-          kind == LateWrite::kTrim ? volume.write_zeroes(kOffset, kBlockBytes, origin) : volume.write(kOffset, data, origin);
+      Task<Status> write = kind == LateWrite::kTrim ? volume.write_zeroes(kOffset, kBlockBytes, origin)
+                                                    : volume.write(kOffset, data, origin);
       (co_await write).IgnoreError();
     });
     simulation.advance_time(20ms);
@@ -110,9 +110,8 @@ class NewConnection : public ShardFixture, public testing::WithParamInterface<st
         });
         break;
       case FirstRequest::kTrim:
-        gateway.tasks.spawn([&gateway]() -> Task<> {
-          EXPECT_OK(co_await gateway.volume.write_zeroes(kOffset, kBlockBytes, gateway));
-        });
+        gateway.tasks.spawn(
+            [&gateway]() -> Task<> { EXPECT_OK(co_await gateway.volume.write_zeroes(kOffset, kBlockBytes, gateway)); });
         simulation.advance_time(5s);
         return true;
       case FirstRequest::kRead:
@@ -123,11 +122,11 @@ class NewConnection : public ShardFixture, public testing::WithParamInterface<st
 
   ClosingOrigin origin;
 };
-INSTANTIATE_TEST_SUITE_P(
-    Requests, NewConnection,
-    testing::Combine(testing::Values(LateWrite::kWholeBlock, LateWrite::kPartialBlock, LateWrite::kTrim),
-                     testing::Values(FirstRequest::kRead, FirstRequest::kBlockStatus, FirstRequest::kPartialWrite,
-                                     FirstRequest::kTrim)));
+INSTANTIATE_TEST_SUITE_P(Requests, NewConnection,
+                         testing::Combine(testing::Values(LateWrite::kWholeBlock, LateWrite::kPartialBlock,
+                                                          LateWrite::kTrim),
+                                          testing::Values(FirstRequest::kRead, FirstRequest::kBlockStatus,
+                                                          FirstRequest::kPartialWrite, FirstRequest::kTrim)));
 
 TEST_P(NewConnection, PrecedesNoWriteThatWasSentBeforeItStarted) {
   for (Server& server : servers) server.device.get_options().min_latency = server.device.get_options().max_latency = 1s;

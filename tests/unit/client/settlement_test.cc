@@ -300,7 +300,7 @@ TEST_F(SettlementTest, SealsAFailedWriteWhoseHolderAnswersTheFenceButMissesTheRe
   EXPECT_EQ(read_block(reader, kProbeBlock), value);
 }
 
-TEST_F(SettlementTest, ReadsAreServedIfTheSealDoesNotFit) {
+TEST_F(SettlementTest, NoRequestIsServedUntilTheSealFitsOrIsNotNeeded) {
   Gateway& crashed = fill_shard(3, 1);
   ASSERT_OK(write_blocks(crashed, kProbeBlock, 2));
   cut_links(crashed, {1, 2, 3});
@@ -310,19 +310,45 @@ TEST_F(SettlementTest, ReadsAreServedIfTheSealDoesNotFit) {
   for (const size_t index : {1, 2, 3}) fill_metadata(index);
   servers[0].process.pause();
   Gateway& owner = add_gateway();
-  EXPECT_EQ(read_block(owner, kProbeBlock), 2);
-  EXPECT_TRUE(absl::IsResourceExhausted(write_blocks(owner, kProbeBlock, 3)));
+  const Status status = simulation.run_task(owner.volume.read(kDeferredBlock * kBlockBytes, kBlockBytes)).status();
+  EXPECT_THAT(status.ToString(), testing::HasSubstr("no space for the seal"));
+  EXPECT_FALSE(write_blocks(owner, kProbeBlock, 3).ok());
 
-  // A version that only one member has must not be returned before it is on a majority.
   servers[0].process.resume();
-  servers[1].process.pause();
+  EXPECT_EQ(read_block(owner, kProbeBlock), 2);
   const int value = read_block(owner, kDeferredBlock);
   ASSERT_NE(value, kFailedRead);
-  servers[1].process.resume();
   servers[0].process.pause();
   EXPECT_EQ(read_block(owner, kDeferredBlock), value);
-  servers[0].process.resume();
   EXPECT_OK(write_blocks(owner, kProbeBlock, 3));
+}
+
+TEST_F(SettlementTest, FailedWriteOnAStandbyAndOneReplicaDoesNotDisappearAfterARead) {
+  Gateway& crashed = fill_shard(2, 1);
+  cut_links(crashed, {0, 1});
+  start_write(crashed, kDeferredBlock, 2);
+  simulation.advance_time(200ms);
+  crashed.process.crash(simulation::CrashKind::kKill);
+  ASSERT_EQ(servers[2].get_status().used_bytes, kBlockBytes);
+  // Server 1 completes its synchronization from server 0, which then copies the write from the standby.
+  simulation.get_network().partition({&servers[2].process}, {&servers[1].process});
+  const simulation::PartitionId partition =
+      simulation.get_network().partition({&servers[0].process}, {&servers[2].process});
+  commit_config(replication::renew_config(config));
+  ASSERT_TRUE(simulation.wait_until([&] { return servers[1].get_status().synced_number == config.number(); }, 10s));
+  simulation.get_network().heal(partition);
+  const store::BlockData failed =
+      *simulation.run_task(servers[2].instance->store->read_blocks({servers[2].grant_id, volume_id}, {1, 2}));
+  ASSERT_OK(simulation.run_task(servers[0].instance->store->write_blocks(
+      {{servers[0].grant_id, volume_id}, {1, 2}, failed.extents.front().version, failed.data, failed.checksums})));
+
+  Gateway& reader = add_gateway();
+  ASSERT_EQ(read_block(reader, kDeferredBlock), 2);
+  ASSERT_EQ(read_block(reader, kProbeBlock), 1);
+  ASSERT_NO_FATAL_FAILURE(converge_shard());
+  simulation.advance_time(5s);
+  stop_server(0);
+  EXPECT_EQ(read_block(reader, kDeferredBlock), 2);
 }
 
 TEST_F(SettlementTest, AbortedWritesOfAdjacentSealsStayWithinTheSealSpace) {

@@ -14,4 +14,6 @@ seals passed; 46,000 beside 12,000 other volumes failed in one of two runs with 
 
 **Cost.** None while there is space.
 
-**Test.** `MetadataSpace.SealsLeaveRoomForReadsAndTheManager`.
+**Changed later.** Reads without a seal could let a failed write appear late, so [they fail now](../../settlement-plan.md#no-reads-without-a-seal).
+
+**Test.** `KnownIssue.SealsThatDoNotFitFailReadsUntilTheMemberReturns`.

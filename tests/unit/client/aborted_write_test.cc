@@ -379,7 +379,7 @@ TEST_F(AbortedWrite, SealOfAMinorityBlocksNoWriteOfAlternatingGateways) {
     while (true) (co_await reader.volume.read(kBlock * kBlockBytes, kBlockBytes)).IgnoreError();
   });
   start_write(sealer, kBlock, 2);
-  simulation.advance_time(1s);
+  ASSERT_TRUE(simulation.wait_until([&] { return sealer.context.fence_count == 2; }, 10s, 100us));
   ASSERT_FALSE(sealer.started_write_status);
   servers[0].process.resume();
   ASSERT_TRUE(simulation.wait_until([&] { return sealer.started_write_status.has_value(); }, 3s));

@@ -139,7 +139,7 @@ not enough: some entries name a test of a neighbouring bug, or only the script i
 | `rotation_invalidates_gateway_token_early` | `test_token_of_a_replaced_credential_is_valid_until_the_rotation_ends` |
 | `rotation_strands_paused_server` | `test_paused_processes_load_the_secret_after_missing_every_step` |
 | `seals_block_repair` | `MetadataSpace.SealsLeaveRoomForOtherPoolsAndRepairs` |
-| `seals_fill_metadata` | `MetadataSpace.SealsLeaveRoomForReadsAndTheManager` |
+| `seals_fill_metadata` | `KnownIssue.SealsThatDoNotFitFailReadsUntilTheMemberReturns` |
 | `second_failed_write_returns` | `VersionMerge.WriteWithoutAQuorumBetweenTwoVoidVersionsSelectsNeither` |
 | `server_pause_closes_writer` | `PartlyStoredWrite.SucceedsAfterTheSettlementOfAReaderThatReachesEveryMember` |
 | `short_read_outages_lose_drained_data` | `StoreReadErrorTest.OutageOfTheWholeDeviceStopsTheStoreAfterAMinuteAndIsNeverDataLoss` |

@@ -24,4 +24,4 @@ One settlement can now add several seals. A seal therefore no longer raises the 
 for 500 ms, with 1 s between attempts. A shortage defers the whole tail; a read then stores its own block again. No
 change of format or protocol.
 
-**Tests.** `DeferredWrite.*`, `SettlementTest.WriteThatAFull*`, `SettlementTest.ReadsAreServedIfTheSealDoesNotFit`.
+**Tests.** `DeferredWrite.*`, `SettlementTest.WriteThatAFull*`, `SettlementTest.NoRequestIsServedUntilTheSealFitsOrIsNotNeeded`.

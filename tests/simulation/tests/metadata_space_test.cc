@@ -94,14 +94,14 @@ TEST(MetadataSpace, RepairsEveryAcceptedPool) {
 
 constexpr int kSealedVolumeCount = 100;
 
-// Reads the first block of each volume of "db" at once, and returns the errors.
+// Reads all volumes of "db" at once, and returns the errors.
 std::vector<Status> read_sealed_volumes(LoadedCluster& cluster) {
   SimulatedGateway& gateway = cluster.get_gateways().front();
   std::vector<Status> errors;
   const auto read_volume = [&](size_t index) -> Task<> {
     // The earlier seals are stored by then, so that a member knows its free space.
     co_await sleep_for(gateway.get_process(), index * 50ms);
-    const Result<Buffer> data = co_await gateway.read("db", make_volume_name(static_cast<int>(index)), 0, kBlockBytes);
+    const Result<Buffer> data = co_await gateway.read("db", make_volume_name(static_cast<int>(index)), 0, kMiB);
     if (!data.ok()) errors.push_back(data.status());
   };
   cluster.run_task(run_in_parallel(gateway.get_process(), kSealedVolumeCount, kSealedVolumeCount, read_volume));

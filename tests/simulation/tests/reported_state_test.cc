@@ -165,11 +165,18 @@ TEST_F(StateWithHiddenBlock, WaitsBesideANamesakeOfTheAbsentReplica) {
   EXPECT_EQ(cluster_.read_block(pool_id_, 0, 2).value_or(Block()), make_block(1));
 }
 
-TEST_F(StateWithHiddenBlock, DoesNotWaitForAReplacedDisk) {
+TEST_F(StateWithHiddenBlock, BlockIsLostWithAReplacedDiskUntilItIsWritten) {
   absent_.get_device().restore_image({});
   absent_.start();
   cluster_.advance_time(30s);
-  EXPECT_OK(cluster_.read_block(pool_id_, 0, 2));
+  EXPECT_TRUE(absl::IsDataLoss(cluster_.read_block(pool_id_, 0, 2).status()));
+  EXPECT_EQ(cluster_.read_block(pool_id_, 1, 2).value_or(Block()), make_block(1));
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(),
+              testing::Contains(testing::HasSubstr("such as volume disk offset 0 length 4096")));
+  ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(3), 2));
+  EXPECT_EQ(cluster_.read_block(pool_id_, 0, 2).value_or(Block()), make_block(3));
+  EXPECT_TRUE(cluster_.wait_until(
+      [&] { return cluster_.get_pool_status(pool_id_).state() == proto::POOL_STATE_HEALTHY; }, 1min, 1s));
 }
 
 TEST_F(StateWithHiddenBlock, IsUnavailableWithoutAManager) {

@@ -3,6 +3,7 @@
 import errno
 import random
 import struct
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 
@@ -63,6 +64,13 @@ def read_blocks(handle: nbd.NBD, offsets: Iterable[int]) -> dict[int, Outcome]:
     blocks = {offset: bytearray(BLOCK_BYTES) for offset in offsets}
     errors = _send_requests(handle, blocks, lambda offset, callback: handle.aio_pread(blocks[offset], offset, callback))
     return {offset: errors.get(offset) or parse_block(bytes(block), offset) for offset, block in blocks.items()}
+
+
+def poll_requests(handle: nbd.NBD, timeout_s: float) -> None:
+    """Send and receive until no request is in flight, or for timeout_s."""
+    deadline = time.monotonic() + timeout_s
+    while handle.aio_in_flight() and time.monotonic() < deadline:
+        handle.poll(20)
 
 
 def fill_range(handle: nbd.NBD, version: int, start: int = 0, end: int | None = None) -> None:

@@ -25,7 +25,7 @@ from harness.cli import Cli, JsonObject
 from harness.directories import MEMORY_DIRECTORY, choose_emulation_directory
 from harness.hosts import Host, SimulatedHost
 from harness.load import make_nbd_uri
-from harness.network import Network, PacketFilter, format_address_set
+from harness.network import ROUTER_ADDRESS, Network, PacketFilter, format_address_set
 from harness.ports import reserve_ports
 from harness.waiting import DEFAULT_TIMEOUT_S, is_listening, wait_until
 
@@ -256,6 +256,23 @@ class Fleet:
         pairs = itertools.product(self._get_nodes(left), self._get_nodes(right))
         links = {(source.host.address, destination.host.address) for source, destination in pairs}
         return self.network.drop_packets(links if is_one_way else links | {link[::-1] for link in links})
+
+    def drop_operator_packets(self, name: str) -> PacketFilter:
+        """Only fleet.cli and the test's own sockets lose the host of the node."""
+        return self.network.drop_packets([(ROUTER_ADDRESS, self.nodes[name].host.address)])
+
+    def drop_datagrams(self, name: str) -> PacketFilter:
+        """The host of the node loses gossip, and keeps TCP."""
+        address = self.nodes[name].host.address
+        return self.network.filter_packets(*(f"ip {end} {address} ip protocol udp drop" for end in ("saddr", "daddr")))
+
+    def limit_link_rate(self, name: str, mbit_s: int | None, is_uplink: bool = False) -> None:
+        """Limit what the host of the node receives, or what it sends, until a call with None."""
+        host = self.nodes[name].host
+        link = "eth0" if is_uplink else self.network.get_link_name(host.address)
+        queue = f"tbf rate {mbit_s}mbit burst 128k latency 50ms" if mbit_s else "pfifo"
+        prefix = host.get_command_prefix() if is_uplink else []
+        subprocess.run([*prefix, "tc", "qdisc", "replace", "dev", link, "root", *queue.split()], check=True)
 
     # Disks. The server must be stopped, or for copy_disk paused.
 

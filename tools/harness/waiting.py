@@ -33,6 +33,16 @@ def wait_until(
     raise TimeoutError(f"timeout after {timeout_s} s waiting for {description}") from last_error
 
 
+def assert_throughout(condition: Callable[[], object], description: str, duration_s: float) -> None:
+    """Poll for duration_s, to show that an event does not happen."""
+    deadline = time.monotonic() + duration_s
+    while condition():
+        if time.monotonic() > deadline:
+            return
+        time.sleep(POLL_INTERVAL_S)
+    raise AssertionError(f"expected for {duration_s} s: {description}")
+
+
 def wait_for_manager(cli: Cli, pool_name: str) -> str:
     return wait_until(lambda: str(cli.get_pool(pool_name)["manager"] or ""), f"a manager of pool {pool_name}")
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -48,7 +49,13 @@ class RequestOrigin {
     return false;
   }
 
+  // Nonzero. Unlike its address, no later origin has it.
+  [[nodiscard]] uint64_t get_id() const { return id_; }
+
  private:
+  static inline std::atomic<uint64_t> last_id_ = 0;
+
+  uint64_t id_ = ++last_id_;
   mutable uint64_t verified_fence_count_ = 0;
 };
 

@@ -92,9 +92,11 @@ Task<> Connection::run_transmission(Attachment attachment) {
   channel_.allow_offload(context_.runtime);
   transmission_.emplace(context_.runtime, channel_, attachment, context_.options, pool_->get_usage());
   co_await attachment.volume->wait_for_attachment_report();
-  co_await wait_for_earlier_connections(export_name);
+  co_await wait_for_earlier_connections(export_name, &Transmission::handle_later_connection);
   is_serving_ = true;
-  co_await transmission_->serve_requests();
+  // Over TCP, the news of an earlier close can arrive after the handshake.
+  co_await transmission_->serve_requests(
+      [&] { return wait_for_earlier_connections(export_name, &Transmission::handle_later_read); });
 }
 
 Task<Result<std::shared_ptr<client::Volume>>> Connection::reopen_volume(const Attachment& attachment) {
@@ -106,14 +108,15 @@ Task<Result<std::shared_ptr<client::Volume>>> Connection::reopen_volume(const At
 
 // A client may close after DISC without waiting for its replies, and connect again. Its new requests must not overtake
 // the old ones, which may themselves still wait here.
-Task<> Connection::wait_for_earlier_connections(const std::string& export_name) {
+Task<> Connection::wait_for_earlier_connections(const std::string& export_name, void (Transmission::*notify)()) {
   const auto get_earlier_connections = [&] {
     const auto [first, last] = context_.connections_by_export.equal_range(export_name);
     const auto own_entry = std::find_if(first, last, [this](const auto& entry) { return entry.second == this; });
     return std::ranges::subrange(first, own_entry);
   };
   const auto must_precede = [](const auto& entry) {
-    return !entry.second->is_serving_ || entry.second->transmission_->has_orphaned_requests();
+    return !entry.second->is_serving_ ||
+ (entry.second->transmission_->has_orphaned_requests() && !FEDPOOL_PLANTED_BUG("nbd.overtake_closed_connection"));
   };
   while (std::ranges::any_of(get_earlier_connections(), must_precede)) {
     for (const auto& [name, earlier] : get_earlier_connections()) {
@@ -121,7 +124,7 @@ Task<> Connection::wait_for_earlier_connections(const std::string& export_name) 
     }
     co_await sleep_for(context_.runtime, kOrphanPollInterval);
   }
-  for (const auto& [name, earlier] : get_earlier_connections()) earlier->transmission_->handle_later_connection();
+  for (const auto& [name, earlier] : get_earlier_connections()) std::invoke(notify, *earlier->transmission_);
 }
 
 Task<> Connection::transfer_connection(Attachment attachment, TransferFunction transfer) {

@@ -41,7 +41,8 @@ class Connection : public ListHook {
   // Opens the volume if that of `attachment` is null.
   Task<> run_transmission(Attachment attachment);
   Task<Result<std::shared_ptr<client::Volume>>> reopen_volume(const Attachment& attachment);
-  Task<> wait_for_earlier_connections(const std::string& export_name);
+  // Then calls `notify` on each of them.
+  Task<> wait_for_earlier_connections(const std::string& export_name, void (Transmission::*notify)());
   Task<> transfer_connection(Attachment attachment, TransferFunction transfer);
   Task<std::optional<Attachment>> run_handshake(bool requires_tls);
   // Returns the pool of the client's credential.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/test_hooks.h"
 #include "runtime/condition.h"
 #include "runtime/network.h"
 
@@ -15,7 +16,7 @@ class PeerProber {
   PeerProber(Scheduler& scheduler, const Stream& stream, std::function<bool()> send_probe, TimePoint open_time);
 
   // Whether the socket was open after the gateway's fence `fence_number`.
-  [[nodiscard]] bool has_proof(uint64_t fence_number) const { return fence_number <= proven_fence_count_; }
+  [[nodiscard]] bool has_proof(uint64_t fence_number) const { return fence_number <= proven_fence_count_ || FEDPOOL_PLANTED_BUG("nbd.skip_probe"); }
   // Waits until has_proof(fence_number). `fence_count` is the number of the gateway's latest fence. Fails with
   // kDeadlineExceeded once probing has had no result for `timeout`, with kCancelled after a reset, or with kAborted if
   // the stream can send no further probe.
@@ -25,6 +26,7 @@ class PeerProber {
   [[nodiscard]] Duration get_wait_duration() const;
   // Takes proof from the acknowledgments of other output, and detects a reset.
   void update_proof();
+  [[nodiscard]] bool was_open_after(TimePoint time) const { return proven_time_ > time; }
   // Whether the connection is reset, and its end was first detected at most `duration` after the last proof.
   [[nodiscard]] bool was_reset_within(Duration duration) const {
     return is_reset_ && close_time_ < proven_time_ + duration;

@@ -64,8 +64,8 @@ Transmission::Transmission(Scheduler& scheduler, Channel& channel, const Attachm
   poll_timer_.start_after(kIdlePollInterval);
 }
 
-Task<> Transmission::serve_requests() {
-  co_await read_requests();
+Task<> Transmission::serve_requests(std::function<Task<>()> prepare_first_read) {
+  co_await read_requests(std::move(prepare_first_read));
   if (state_ == State::kFinishing) co_await finish_requests();
   requests_.cancel_all();
 }
@@ -80,9 +80,13 @@ void Transmission::set_state(State state) {
   channel_.set_deadline(scheduler_.get_time());  // Interrupts a read.
 }
 
-bool Transmission::is_disconnected() const { return !is_within_grace_period() && channel_.is_peer_closed(); }
+bool Transmission::is_disconnected() const {
+  return !is_within_grace_period() && channel_.is_peer_closed() && !FEDPOOL_PLANTED_BUG("nbd.ignore_close");
+}
 
 TimePoint Transmission::get_grace_end_time() const {
+  if (FEDPOOL_PLANTED_BUG("nbd.no_grace_period")) return TimePoint::min();
+  if (FEDPOOL_PLANTED_BUG("nbd.endless_grace_period")) return TimePoint::max();
   return std::max(last_open_time_, last_completion_time_) + kDisconnectGracePeriod;
 }
 
@@ -111,10 +115,11 @@ Task<> Transmission::wait_for_final_input() const {
   while (state_ == State::kReading && !has_disconnect_request_) co_await sleep_for(scheduler_, kMaxOpenCheckAge);
 }
 
-// A DISC that was delayed in the network starts no grace period.
+// A DISC that was delayed in the network starts no grace period, nor does one that a later connection's read overtook.
 bool Transmission::is_confirmed(uint64_t fence_number) const {
   return prober_.has_proof(fence_number) ||
-         (prober_.was_reset_within(kDisconnectGracePeriod) && is_within_grace_period());
+         (prober_.was_reset_within(kDisconnectGracePeriod) && is_within_grace_period() &&
+          (prober_.was_open_after(later_read_time_) || FEDPOOL_PLANTED_BUG("nbd.ignore_later_read")));
 }
 
 Task<Status> Transmission::wait_for_confirmation(uint64_t fence_number, uint64_t fence_count,
@@ -224,7 +229,7 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
 }
 
 // Requests that are already buffered are started without a suspension or a nested coroutine.
-Task<> Transmission::read_requests() {
+Task<> Transmission::read_requests(std::function<Task<>()> prepare_first_read) {
   ByteQueue& input = channel_.get_input();
   while (state_ == State::kReading) {
     is_awaiting_header_ = true;
@@ -237,6 +242,9 @@ Task<> Transmission::read_requests() {
     if (request.command == kCommandDisconnect) {
       has_disconnect_request_ = true;
       co_return set_state(State::kFinishing);
+    }
+    if (prepare_first_read && (request.command == kCommandRead || request.command == kCommandBlockStatus)) {
+      co_await std::exchange(prepare_first_read, nullptr)();
     }
     const ErrorCode error = executor_.validate_request(request);
     if (error == kSuccess && request.command == kCommandBlockStatus &&

@@ -18,13 +18,16 @@ class Transmission final : private client::RequestOrigin {
                Usage& pool_usage);
 
   // Returns when the connection is to be closed. Destruction then cancels the remaining requests.
-  Task<> serve_requests();
+  // `prepare_first_read()` is awaited before the first read or block status request starts.
+  Task<> serve_requests(std::function<Task<>()> prepare_first_read);
   // Makes serve_requests() return once the requests whose header has been read are answered.
   void stop_reading();
   // Whether the client has closed the connection, but some of its requests may still take effect.
   [[nodiscard]] bool has_orphaned_requests() const;
   // Reports that a later connection to the volume starts, which may be the same client's after an undetected close.
   void handle_later_connection() { has_later_connection_ = true; }
+  // Reports that such a connection starts to read. The writes of this one must not take effect after those reads.
+  void handle_later_read() { later_read_time_ = scheduler_.get_time(); }
   // Extends the grace period by the progress of `earlier`, for whose requests this connection waits.
   void inherit_progress(const Transmission& earlier);
 
@@ -38,7 +41,7 @@ class Transmission final : private client::RequestOrigin {
                                      std::optional<Duration> timeout) const override;
   [[nodiscard]] Duration get_confirmation_wait() const override { return prober_.get_wait_duration(); }
   [[nodiscard]] bool is_superseded(uint64_t conflict_number) const override {
-    return has_later_connection_ && !prober_.has_proof(conflict_number);
+    return has_later_connection_ && !prober_.has_proof(conflict_number) && !FEDPOOL_PLANTED_BUG("nbd.ignore_later_write");
   }
   [[nodiscard]] TimePoint get_grace_end_time() const;
   [[nodiscard]] bool is_within_grace_period() const;
@@ -51,7 +54,7 @@ class Transmission final : private client::RequestOrigin {
   // Whether `request` may start and add `byte_count` to the memory in use. True on an idle connection.
   [[nodiscard]] bool can_admit(const Request& request, uint64_t byte_count);
   Task<> wait_for_admission(const Request& request, uint64_t byte_count, uint64_t unread_payload_bytes);
-  Task<> read_requests();
+  Task<> read_requests(std::function<Task<>()> prepare_first_read);
   // Starts the parts of `request` one by one. Returns false if no further request is to be read.
   Task<bool> split_request(Request request);
   [[nodiscard]] bool has_part_backlog() const;
@@ -75,6 +78,7 @@ class Transmission final : private client::RequestOrigin {
   bool is_stop_requested_ = false;
   bool has_disconnect_request_ = false;
   bool has_later_connection_ = false;
+  TimePoint later_read_time_ = TimePoint::min();
   // Set from a late confirmation until no write is left. No read starts before then, or during a confirmation.
   mutable std::optional<TimePoint> read_resume_time_;
   TimePoint last_open_time_;                           // When the peer was last seen not to have closed.

@@ -3,7 +3,7 @@
 #include "fuzz/fuzz_input.h"
 #include "nbd/server.h"
 #include "simulation/runtime/simulation.h"
-#include "unit/nbd/client_messages.h"
+#include "simulation/cluster/nbd_messages.h"
 #include "unit/nbd/memory_catalog.h"
 #include "unit/runtime/stream_recorder.h"
 

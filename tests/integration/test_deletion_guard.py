@@ -10,7 +10,6 @@ from harness.waiting import wait_until
 GATEWAY_DELAY_S = 15
 
 
-@pytest.mark.slow
 @pytest.mark.parametrize(
     ("server_count", "restarts_manager"), [(6, False), (5, True)], ids=["no manager", "manager restarts"]
 )

@@ -96,7 +96,6 @@ def fill_metadata_space(fleet: Fleet) -> None:
             assert any(list(executor.map(create_volumes, pool_names)))
 
 
-@pytest.mark.slow
 def test_volume_creation_keeps_the_vote_of_a_standby_without_metadata_space(loopback_fleet: Fleet) -> None:
     fleet = loopback_fleet
     fleet.define_racks(3, capacity="4GiB")

@@ -21,6 +21,7 @@ def test_servers_restart_after_their_join_names_are_deleted(fleet: Fleet, tmp_pa
         node.flags["listen"] = f"0.0.0.0:{node.port}"
         node.flags["join"] = ",".join(f"{name}:{fleet.nodes[name].port}" for name in retired_names)
     fleet.set_join_addresses(names[-1])
+    fleet.cli.command_prefix = fleet.nodes[names[-1]].host.get_command_prefix()
     fleet.start_cluster()
     handle = fleet.connect_volume(fleet.create_volume("db", "16MiB"))
     fill_range(handle, 1)

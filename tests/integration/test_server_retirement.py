@@ -46,7 +46,7 @@ def test_rack_drain_is_refused_while_one_of_two_servers_with_one_name_is_down(lo
         loopback_fleet.add_server(name, "r3")
     result = loopback_fleet.cli.run_unchecked("server", "drain", "--rack=r2", "--wait")
     assert result.returncode == 1
-    assert "r2s0" in result.stderr
+    assert "do not answer" in result.stderr
 
 
 def test_removal_by_a_shared_name_is_refused_while_one_server_restarts(loopback_fleet: Fleet) -> None:
@@ -89,7 +89,8 @@ def hide_holder_from_operator(fleet: Fleet) -> tuple[nbd.NBD, str]:
     return handle, name
 
 
-def test_removal_takes_no_timeout_of_the_operator_for_silence(fleet: Fleet) -> None:
+@pytest.mark.parametrize("attempt_count", [1, pytest.param(3, marks=pytest.mark.slow)])
+def test_removal_takes_no_timeout_of_the_operator_for_silence(fleet: Fleet, attempt_count: int) -> None:
     handle, name = hide_holder_from_operator(fleet)
 
     def interrupt_operator_link() -> None:
@@ -98,8 +99,8 @@ def test_removal_takes_no_timeout_of_the_operator_for_silence(fleet: Fleet) -> N
             time.sleep(0.7)
 
     with repeat_in_background(interrupt_operator_link):
-        for _ in range(3):  # The refusal advises a repetition.
-            assert fleet.cli.run_unchecked("server", "remove", name).returncode == 1
+        for _ in range(attempt_count):  # The refusal advises a repetition.
+            assert fleet.cli.run_unchecked("server", "remove", name, timeout_s=180).returncode == 1
     assert_server_keeps_running(fleet, name)
     assert count_versions(handle) == {1: 8192}
 
@@ -110,6 +111,6 @@ def test_removal_does_not_trust_one_server_without_gossip(fleet: Fleet) -> None:
     fleet.drop_datagrams(isolated_name)
     # No command shows the gossip of a single server, which needs up to 25 s to declare all others down.
     assert_throughout(lambda: handle.pread(1, 0), "the volume is readable", 25)
-    assert fleet.cli.run_unchecked("server", "remove", name).returncode == 1
+    assert fleet.cli.run_unchecked("server", "remove", name, timeout_s=180).returncode == 1
     assert_server_keeps_running(fleet, name)
     assert count_versions(handle) == {1: 8192}

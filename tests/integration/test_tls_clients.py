@@ -42,7 +42,7 @@ def test_largest_write_over_tls_1_2_succeeds_beside_other_clients(fleet: Fleet, 
 def test_qemu_with_keepalive_resumes_after_a_power_loss_of_the_gateway(
     fleet: Fleet, tmp_path: Path, round_count: int
 ) -> None:
-    """Uses the options of docs/clients.md. The gateway has acknowledged all bytes, so only a keepalive reveals the loss."""
+    """The gateway has acknowledged all bytes, so only the keepalive of docs/clients.md reveals the loss."""
     fleet.start_cluster(rack_count=4, iops=3000, bandwidth="40MiB/s", emulate_device=True)
     export_name = fleet.create_volume("db", iops=1000)
     issue_tls_credential(fleet, "db")
@@ -57,19 +57,22 @@ def test_qemu_with_keepalive_resumes_after_a_power_loss_of_the_gateway(
         initial_size = output_path.stat().st_size
         wait_until(lambda: output_path.stat().st_size > initial_size, "a further write of qemu-io")
 
-    with input_path.open() as commands, output_path.open("w") as output:
-        with subprocess.Popen([*guest_host.get_command_prefix(), *command], stdin=commands, stdout=output) as writer:
-            try:
+    with (
+        input_path.open() as commands,
+        output_path.open("w") as output,
+        subprocess.Popen([*guest_host.get_command_prefix(), *command], stdin=commands, stdout=output) as writer,
+    ):
+        try:
+            wait_for_progress()
+            for _ in range(round_count):
+                fleet.pause_processes(*fleet.list_server_names())
+                wait_until(lambda: "timer:(keepalive" in guest_host.run_command("ss", "-Htno"), "an idle socket")
+                fleet.reboot_hosts("tls")
+                fleet.resume_processes(*fleet.list_server_names())
                 wait_for_progress()
-                for _ in range(round_count):
-                    fleet.pause_processes(*fleet.list_server_names())
-                    wait_until(lambda: "timer:(keepalive" in guest_host.run_command("ss", "-Htno"), "an idle socket")
-                    fleet.reboot_hosts("tls")
-                    fleet.resume_processes(*fleet.list_server_names())
-                    wait_for_progress()
-                    wait_for_progress()
-            finally:
-                writer.kill()
+                wait_for_progress()
+        finally:
+            writer.kill()
     assert "failed" not in output_path.read_text()
 
 

@@ -19,7 +19,7 @@ add_executable(simulation_self_test ${self_test_sources})
 target_link_libraries(simulation_self_test PRIVATE fedpool_history fedpool_test_support)
 add_test(NAME simulation_self_test COMMAND simulation_self_test)
 
-add_simulation_library(fedpool_simulated_cluster cluster fedpool_simulated_runtime fedpool_admin)
+add_simulation_library(fedpool_simulated_cluster cluster fedpool_simulated_runtime fedpool_admin fedpool_nbd)
 
 file(GLOB cluster_test_sources CONFIGURE_DEPENDS tests/*.cc)
 if(cluster_test_sources)

@@ -326,6 +326,7 @@ class Fleet:
 
     def connect_volume(self, export_name: str, gateway_name: str = "gateway") -> nbd.NBD:
         handle = nbd.NBD()
+        handle.set_strict_mode(handle.get_strict_mode() & ~nbd.STRICT_ALIGN)
         handle.connect_uri(self.get_uri(export_name, gateway_name))
         return handle
 

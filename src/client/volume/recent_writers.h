@@ -16,7 +16,7 @@ class RecentWriters {
 
  private:
   struct Entry {
-    const RequestOrigin* origin;  // Null for several origins.
+    uint64_t origin_id;  // 0 for several origins.
     BlockRange blocks;
   };
 

@@ -19,7 +19,18 @@ void SimulatedGateway::start() {
   join_addresses_ = next_join_addresses_;
   directory_.emplace(process_, *endpoint_, join_addresses_);
   catalog_ = client::make_volume_catalog(process_, *endpoint_, *directory_);
+  if (nbd_options_) start_front_ends(*nbd_options_);
   if (start_callback_) start_callback_();
+}
+
+void SimulatedGateway::start_front_ends(nbd::ServerOptions options) {
+  nbd_server_ = nbd::create_server(process_, *catalog_, options);
+  nbd_options_ = std::move(options);
+  for (const FrontEnd front_end : kFrontEnds) std::ignore = nbd_server_->listen(get_address(front_end)).value();
+}
+
+Address SimulatedGateway::get_address(FrontEnd front_end) const {
+  return front_end == FrontEnd::kNbdUnix ? "unix:/run/" + process_.get_name() : process_.get_name() + ":10809";
 }
 
 void SimulatedGateway::run_at_each_start(std::function<void()> callback) {
@@ -30,6 +41,7 @@ void SimulatedGateway::run_at_each_start(std::function<void()> callback) {
 void SimulatedGateway::crash(CrashKind kind) {
   process_.crash(kind);
   tasks_.cancel_all();
+  nbd_server_.reset();
   volumes_.clear();
   catalog_.reset();
   directory_.reset();

@@ -4,7 +4,9 @@
 
 #include "client/volume.h"
 #include "directory/directory_client.h"
+#include "nbd/server.h"
 #include "rpc/endpoint_factory.h"
+#include "simulation/cluster/block_connection.h"
 #include "simulation/runtime/simulation.h"
 
 namespace fedpool::simulation {
@@ -15,7 +17,7 @@ struct TenantConnection final : client::RequestOrigin {
   bool is_closed = false;
 };
 
-// One tenant host, running the production gateway without its NBD front end.
+// One tenant host, running the production gateway. Tests call its volumes directly, or connect to its front ends.
 class SimulatedGateway {
  public:
   SimulatedGateway(Simulation& simulation, std::string name, rpc::ClusterSecret secret,
@@ -26,6 +28,14 @@ class SimulatedGateway {
   void run_at_each_start(std::function<void()> callback);
   // Cancels get_tasks() and closes the volumes. No other request may be in flight.
   void crash(CrashKind kind = CrashKind::kKill);
+
+  // Listens at get_address() for each FrontEnd, now and after each later start().
+  void start_front_ends(nbd::ServerOptions options);
+  // As after SIGTERM. Cancel the task before crash().
+  Task<> shut_down_front_ends(Duration timeout) { return nbd_server_->shut_down(timeout); }
+  [[nodiscard]] bool has_front_ends() const { return nbd_options_.has_value(); }
+  [[nodiscard]] Address get_address(FrontEnd front_end) const;
+  [[nodiscard]] size_t get_connection_count() const { return nbd_server_ ? nbd_server_->get_connection_count() : 0; }
 
   // The volume stays open until the gateway crashes.
   Task<Result<client::Volume*>> open_volume(std::string pool_name, std::string volume_name);
@@ -54,6 +64,8 @@ class SimulatedGateway {
   std::optional<directory::DirectoryClient> directory_;
   std::unique_ptr<client::VolumeCatalog> catalog_;
   std::multimap<std::pair<std::string, std::string>, std::shared_ptr<client::Volume>> volumes_;
+  std::optional<nbd::ServerOptions> nbd_options_;
+  std::unique_ptr<nbd::Server> nbd_server_;
   TaskScope tasks_;
 };
 

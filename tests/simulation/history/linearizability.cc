@@ -44,9 +44,9 @@ int64_t find_violation_time(const BlockHistory& accesses) {
 
 std::string format_access(const BlockAccess& access) {
   const HistoryOperation& operation = *access.operation;
-  return fmt::format("\n  [{}, {}] {} {} sectors [{}, {}): {}", operation.start_time,
+  return fmt::format("\n  [{}, {}] {}{} {} sectors [{}, {}): {}", operation.start_time,
                      operation.end_time == kNoEndTime ? "unbounded" : std::to_string(operation.end_time),
-                     operation.client, operation.get_kind_name(), access.begin, access.end,
+                     operation.client, operation.connection_index == 0 ? "" : fmt::format(" connection {}", operation.connection_index), operation.get_kind_name(), access.begin, access.end,
                      fmt::join(access.values.begin() + access.begin, access.values.begin() + access.end, " "));
 }
 
@@ -75,6 +75,32 @@ std::string describe_violation(BlockHistory accesses) {
 }
 
 }  // namespace
+
+bool has_observed(const HistoryOperation& read, const HistoryOperation& write) {
+  if (read.end_time < write.start_time) return false;
+  const uint64_t end = std::min(read.first_sector + read.values.size(), write.first_sector + write.values.size());
+  for (uint64_t sector = std::max(read.first_sector, write.first_sector); sector < end; ++sector) {
+    if (read.values[sector - read.first_sector] == write.values[sector - write.first_sector]) return true;
+  }
+  return false;
+}
+
+std::vector<HistoryOperation> split_at_blocks(std::span<const HistoryOperation> history) {
+  std::vector<HistoryOperation> parts;
+  for (const auto& [block_index, accesses] : split_by_block(history)) {
+    for (const BlockAccess& access : accesses) {
+      const HistoryOperation& whole = *access.operation;
+      parts.push_back({whole.kind,
+                       block_index * kSectorsPerBlock + access.begin,
+                       {access.values.begin() + access.begin, access.values.begin() + access.end},
+                       whole.start_time,
+                       whole.end_time,
+                       whole.client,
+                       whole.connection_index});
+    }
+  }
+  return parts;
+}
 
 Status check_linearizability(std::span<const HistoryOperation> history) {
   for (const auto& [block_index, accesses] : split_by_block(history)) {

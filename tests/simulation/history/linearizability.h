@@ -31,9 +31,16 @@ struct HistoryOperation {
   int64_t start_time = 0;
   int64_t end_time = kNoEndTime;
   std::string client;
+  size_t connection_index = 0;  // For check_connection_order().
 
   [[nodiscard]] std::string_view get_kind_name() const { return kKindNames.at(static_cast<size_t>(kind)); }
 };
+
+// Whether `read` may have returned a sector of `write`.
+bool has_observed(const HistoryOperation& read, const HistoryOperation& write);
+
+// Returns the part of each operation in each of its blocks.
+std::vector<HistoryOperation> split_at_blocks(std::span<const HistoryOperation> history);
 
 // Checks that every block of one volume behaves as a linearizable register whose sectors are read and written together
 // atomically. Values may repeat, but the search is fastest if each write has its own.

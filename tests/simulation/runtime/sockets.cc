@@ -153,7 +153,7 @@ class ProcessNetwork final : public Network {
       co_await sleep_until(process_, reply_time);
       reply_time += retransmission_delay;
       const auto binding = find_binding(network_.get_stream_bindings(), address);
-      if (binding.process != nullptr && !try_handshake(*binding.process)) continue;
+      if (binding.process != nullptr && !address.starts_with("unix:") && !try_handshake(*binding.process)) continue;
       if (binding.socket == nullptr) co_return absl::UnavailableError("connect to " + address + ": connection refused");
       co_return static_cast<SimulatedListener*>(binding.socket)->accept_connection(process_, segment_size);
     }

@@ -14,13 +14,14 @@ Status make_reset_error() { return absl::UnavailableError("connection reset by p
 // The kernel state of one direction of a connection. It outlives either stream.
 class Pipe {
  public:
-  Pipe(SimulatedProcess& source, SimulatedProcess& destination, Pipe& reverse, SegmentSize segment_size)
+  Pipe(SimulatedProcess& source, SimulatedProcess& destination, Pipe& reverse, SegmentSize segment_size, bool is_tcp)
       : source_(source),
         destination_(destination),
         simulation_(source.get_simulation()),
         network_(simulation_.get_network()),
         reverse_(reverse),
         segment_size_(segment_size),
+        is_tcp_(is_tcp),
         departure_timer_(simulation_, [this] { handle_departure(); }),
         arrival_timer_(simulation_, [this] { handle_arrival(); }) {}
 
@@ -65,7 +66,12 @@ class Pipe {
   [[nodiscard]] bool has_data() const { return !received_.empty(); }
   [[nodiscard]] const std::optional<Status>& get_close_status() const { return close_status_; }
 
-  [[nodiscard]] DeliveryProgress get_progress() const { return {sent_bytes_, delivered_bytes_, reverse_.is_reset_}; }
+  [[nodiscard]] std::optional<DeliveryProgress> get_progress() const {
+    return is_tcp_ ? std::optional<DeliveryProgress>({sent_bytes_, delivered_bytes_, reverse_.is_reset_}) : std::nullopt;
+  }
+
+  std::shared_ptr<const PeerActivity> watch_source() { return source_activity_ = std::make_shared<PeerActivity>(); }
+  [[nodiscard]] PeerActivity* get_source_activity() const { return source_activity_.get(); }
 
   Buffer take_data() {
     Buffer data = std::move(received_.front().data);
@@ -85,6 +91,12 @@ class Pipe {
 
   void send_segment(Segment segment) {
     simulation_.record_event(segment.data.size());
+    if (!is_tcp_) {
+      in_flight_.push_back(std::move(segment));
+      receive_segment();
+      if (reader_ != nullptr) reader_->post();
+      return;
+    }
     segment.arrival_time = network_.pass_source_link(source_, destination_, segment.data.size());
     departing_.push_back(std::move(segment));
     handle_departure();
@@ -150,6 +162,8 @@ class Pipe {
   SimulatedNetwork& network_;
   Pipe& reverse_;
   SegmentSize segment_size_;
+  bool is_tcp_;
+  std::shared_ptr<PeerActivity> source_activity_;  // Null unless it is watched.
   std::list<Segment> departing_;  // Queued on the link of the source.
   std::list<Segment> in_flight_;
   std::list<Segment> received_;
@@ -167,12 +181,11 @@ class Pipe {
 };
 
 struct Connection {
-  Connection(SimulatedProcess& client, SimulatedProcess& server, SegmentSize segment_size)
-      : to_server(client, server, to_client, segment_size), to_client(server, client, to_server, segment_size) {}
+  Connection(SimulatedProcess& client, SimulatedProcess& server, SegmentSize segment_size, bool is_tcp)
+      : to_server(client, server, to_client, segment_size, is_tcp), to_client(server, client, to_server, segment_size, is_tcp) {}
 
   Pipe to_server;
   Pipe to_client;
-  bool is_tcp = true;
 };
 
 class SimulatedStream final : public Stream, public ProcessResource {
@@ -204,7 +217,8 @@ class SimulatedStream final : public Stream, public ProcessResource {
   void write(Buffer data) override { write_copy(data); }
 
   void write_copy(ByteSpan data) override {
-    if (!is_open_ || data.empty()) return;
+    if (!is_open_ || !is_sending_ || data.empty()) return;
+    if (PeerActivity* activity = outgoing_.get_source_activity()) activity->write_times.push_back(simulation_.get_time());
     output_.append(to_text(data));
     flush_timer_.post();
   }
@@ -212,7 +226,7 @@ class SimulatedStream final : public Stream, public ProcessResource {
   [[nodiscard]] size_t get_pending_write_bytes() const override { return output_.size() - output_offset_; }
   [[nodiscard]] bool is_peer_closed() const override { return incoming_.get_close_status().has_value(); }
   [[nodiscard]] std::optional<DeliveryProgress> get_delivery_progress() const override {
-    return connection_->is_tcp ? std::optional(outgoing_.get_progress()) : std::nullopt;
+    return outgoing_.get_progress();
   }
   [[nodiscard]] bool is_local() const override { return simulation_.get_network().get_conditions().is_local; }
   [[nodiscard]] Address get_peer_address() const override { return peer_address_; }
@@ -232,9 +246,18 @@ class SimulatedStream final : public Stream, public ProcessResource {
     outgoing_.reset();
   }
 
+  std::shared_ptr<const PeerActivity> watch_peer() { return incoming_.watch_source(); }
+
+  void shut_down_sending() {
+    if (!is_open_ || !std::exchange(is_sending_, false)) return;
+    output_.resize(output_offset_);
+    outgoing_.send_close(absl::OkStatus());
+  }
+
  private:
   void close_socket(std::optional<Status> status_for_peer) {
     if (!std::exchange(is_open_, false)) return;
+    if (PeerActivity* activity = outgoing_.get_source_activity()) activity->close_time = simulation_.get_time();
     incoming_.set_reader(nullptr);
     outgoing_.set_blocked_writer(nullptr);
     flush_timer_.cancel();
@@ -274,6 +297,7 @@ class SimulatedStream final : public Stream, public ProcessResource {
   Address peer_address_;
   StreamHandler* handler_ = nullptr;
   bool is_open_ = true;
+  bool is_sending_ = true;
   bool is_reading_ = true;
   std::string output_;
   size_t output_offset_ = 0;  // The bytes before it are sent.
@@ -283,11 +307,14 @@ class SimulatedStream final : public Stream, public ProcessResource {
 
 }  // namespace
 
+std::shared_ptr<const PeerActivity> watch_peer(Stream& stream) { return dynamic_cast<SimulatedStream&>(stream).watch_peer(); }
+
+void shut_down_sending(Stream& stream) { dynamic_cast<SimulatedStream&>(stream).shut_down_sending(); }
+
 StreamPair make_stream_pair(SimulatedProcess& client, SimulatedProcess& server, const Address& server_address,
                             SegmentSize segment_size) {
-  const auto connection = std::make_shared<Connection>(client, server, segment_size);
-  auto& [to_server, to_client, is_tcp] = *connection;
-  is_tcp = !server_address.starts_with("unix:");
+  const auto connection = std::make_shared<Connection>(client, server, segment_size, !server_address.starts_with("unix:"));
+  auto& [to_server, to_client] = *connection;
   const Address client_address =
       fmt::format("{}:{}", client.get_name(), client.get_simulation().get_network().allocate_port());
   return {std::make_unique<SimulatedStream>(client, connection, to_client, to_server, server_address),

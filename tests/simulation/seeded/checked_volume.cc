@@ -12,6 +12,9 @@ namespace {
 
 using Kind = HistoryOperation::Kind;
 
+// From docs/clients.md.
+constexpr Duration kDisconnectGracePeriod = 10s;
+
 int64_t to_history_time(TimePoint time) { return time.time_since_epoch().count(); }
 
 // Returns the first sector that `operation` accesses in each of its blocks.
@@ -22,15 +25,6 @@ std::vector<uint64_t> list_first_sectors(const HistoryOperation& operation) {
     sectors.push_back(sector);
   }
   return sectors;
-}
-
-bool has_observed(const HistoryOperation& read, const HistoryOperation& write) {
-  if (read.end_time < write.start_time) return false;
-  const uint64_t end = std::min(read.first_sector + read.values.size(), write.first_sector + write.values.size());
-  for (uint64_t sector = std::max(read.first_sector, write.first_sector); sector < end; ++sector) {
-    if (read.values[sector - read.first_sector] == write.values.front()) return true;
-  }
-  return false;
 }
 
 // Returns when a request first showed that the failed `write` was gone: an acknowledged write of its block that did not
@@ -57,6 +51,42 @@ bool has_sector_value(const StoredWrite& write, uint64_t block, uint64_t sector_
   return write.sector_values[(block - write.blocks.begin) * kSectorsPerBlock + sector_in_block] == value;
 }
 
+class DirectConnection final : public BlockConnection {
+ public:
+  DirectConnection(client::Volume& volume, const client::RequestOrigin& origin) : volume_(volume), origin_(origin) {}
+
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override { return volume_.read(offset, length); }
+  Task<Status> write(uint64_t offset, Buffer data) override { return volume_.write(offset, std::move(data), origin_); }
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length) override {
+    return volume_.write_zeroes(offset, length, origin_);
+  }
+  Task<Result<std::vector<client::AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override {
+    return volume_.get_allocation(offset, length);
+  }
+
+ private:
+  client::Volume& volume_;
+  const client::RequestOrigin& origin_;
+};
+
+// The writes before a disconnect request stay valid until `grace_period` passes without a reply to that connection or
+// to an earlier one that it may wait for.
+TimePoint find_expiry_time(const ConnectionRecord& closed, const std::deque<ConnectionRecord>& connections,
+                           Duration grace_period) {
+  if (!closed.has_disconnect_request || closed.close_time == TimePoint::max()) return closed.close_time;
+  std::set<TimePoint> reply_times;
+  for (const ConnectionRecord& other : connections) {
+    if (other.gateway_name == closed.gateway_name && other.has_disconnect_request && other.open_time <= closed.close_time) {
+      reply_times.insert(other.gateway_activity->write_times.begin(), other.gateway_activity->write_times.end());
+    }
+  }
+  TimePoint expiry_time = closed.close_time + grace_period;
+  for (const TimePoint time : reply_times) {
+    if (time <= expiry_time) expiry_time = std::max(expiry_time, time + grace_period);
+  }
+  return expiry_time;
+}
+
 }  // namespace
 
 CheckedVolume::CheckedVolume(RunContext& context, PoolId pool_id, const std::string& volume_name)
@@ -72,14 +102,40 @@ Task<Status> CheckedVolume::run_request(SimulatedGateway& gateway, TenantRequest
                 "lost volume: {} is missing or smaller than size_bytes={} on {}: {}", get_name(), layout_.size_bytes(),
                 gateway.get_process().get_name(), volume.status().ToString());
   if (!volume.ok()) co_return volume.status();
+  DirectConnection connection(**volume, origin_);
+  const ConnectionRecord record{.gateway_name = gateway.get_process().get_name()};
+  co_return co_await run_request(connection, record, request);
+}
+
+Task<Status> CheckedVolume::run_request(BlockConnection& connection, const ConnectionRecord& record,
+                                        TenantRequest request) {
   HistoryOperation operation{
       .first_sector = request.first_sector,
       .values = std::vector(request.sector_count, request.type == TenantRequest::Type::kWrite ? ++last_value_ : 0),
       .start_time = to_history_time(context_.simulation.get_time()),
-      .client = gateway.get_process().get_name()};
-  if (request.is_write()) co_return co_await run_write(**volume, std::move(operation));
-  if (request.type == TenantRequest::Type::kRead) co_return co_await run_read(**volume, std::move(operation));
-  co_return co_await run_allocation_query(**volume, std::move(operation));
+      .client = record.gateway_name,
+      .connection_index = record.index};
+  if (request.is_write()) return run_write(connection, std::move(operation));
+  if (request.type == TenantRequest::Type::kRead) return run_read(connection, std::move(operation));
+  return run_allocation_query(connection, std::move(operation));
+}
+
+ConnectionRecord& CheckedVolume::add_connection(ConnectionRecord record) {
+  record.index = connections_.size() + 1;
+  return connections_.emplace_back(std::move(record));
+}
+
+std::vector<ConnectionHistory> CheckedVolume::list_connection_histories() const {
+  const Duration grace_period = from_seconds(to_seconds(kDisconnectGracePeriod) / context_.min_clock_rate);
+  std::vector<ConnectionHistory> histories(1);
+  for (const ConnectionRecord& record : connections_) {
+    histories.push_back({.open_time = to_history_time(record.open_time),
+                         .close_time = to_history_time(record.close_time),
+                         .expiry_time = to_history_time(find_expiry_time(record, connections_, grace_period)),
+                         .release_time = to_history_time(record.gateway_activity->close_time),
+                         .requires_completion = record.requires_completion});
+  }
+  return histories;
 }
 
 std::vector<uint64_t> CheckedVolume::list_first_blocks_of_shards() const {
@@ -92,9 +148,9 @@ std::vector<uint64_t> CheckedVolume::list_first_blocks_of_shards() const {
 }
 
 void CheckedVolume::check_history() {
-  if (check_linearizability(history_).ok()) return;
+  if (check_connection_order(history_, list_connection_histories()).ok()) return;
   if (context_.scenario.overlap == FaultOverlap::kAny) {
-    split_history_by_block();
+    history_ = split_at_blocks(history_);
     for (const Rollback& rollback : context_.rollbacks) {
       check_reads_until(rollback.time);
       forget_rolled_back_reads(rollback);
@@ -108,13 +164,13 @@ void CheckedVolume::check_reads_until(TimePoint end_time) const {
   std::erase_if(history, [&](const HistoryOperation& operation) {
     return operation.kind == Kind::kRead && operation.end_time > to_history_time(end_time);
   });
-  const Status status = check_linearizability(history);
+  const Status status = check_connection_order(history, list_connection_histories());
   FEDPOOL_CHECK(status.ok(), "not linearizable: {}, {}", context_.pools.at(pool_id_).name, get_message(status));
 }
 
-Task<Status> CheckedVolume::run_read(client::Volume& volume, HistoryOperation operation) {
+Task<Status> CheckedVolume::run_read(BlockConnection& connection, HistoryOperation operation) {
   const uint64_t offset = context_.codec.get_offset(operation.first_sector);
-  const Result<Buffer> data = co_await volume.read(offset, get_length(operation));
+  const Result<Buffer> data = co_await connection.read(offset, get_length(operation));
   if (!data.ok()) co_return data.status();
   FEDPOOL_CHECK(context_.codec.decode_sectors(operation.first_sector, *data, operation.values),
                 "malformed data: {} read bytes at offset={} that no request wrote", operation.client, offset);
@@ -124,9 +180,9 @@ Task<Status> CheckedVolume::run_read(client::Volume& volume, HistoryOperation op
 }
 
 // A zero extent counts as a read of zeros.
-Task<Status> CheckedVolume::run_allocation_query(client::Volume& volume, HistoryOperation operation) {
+Task<Status> CheckedVolume::run_allocation_query(BlockConnection& connection, HistoryOperation operation) {
   uint64_t offset = context_.codec.get_offset(operation.first_sector);
-  const auto extents = co_await volume.get_allocation(offset, get_length(operation));
+  const auto extents = co_await connection.get_allocation(offset, get_length(operation));
   if (!extents.ok()) co_return extents.status();
   for (const client::AllocationExtent& extent : *extents) {
     offset += extent.length;
@@ -140,20 +196,24 @@ Task<Status> CheckedVolume::run_allocation_query(client::Volume& volume, History
   co_return absl::OkStatus();
 }
 
-Task<Status> CheckedVolume::run_write(client::Volume& volume, HistoryOperation operation) {
+Task<Status> CheckedVolume::run_write(BlockConnection& connection, HistoryOperation operation) {
   operation.kind = Kind::kIndeterminateWrite;
   started_writes_.push_back(operation);
+  // A front end may run a write after its client has stopped waiting.
+  bool has_ended = operation.connection_index == 0;
   const absl::Cleanup record_on_exit = [&, index = started_writes_.size() - 1] {
-    started_writes_[index].kind = operation.kind;
-    started_writes_[index].end_time = to_history_time(context_.simulation.get_time());
-    record_operation(std::move(operation));
+    record_operation(std::move(operation), has_ended);
+    started_writes_[index].kind = history_.back().kind;
+    started_writes_[index].end_time = history_.back().end_time;
   };
   const uint64_t offset = context_.codec.get_offset(operation.first_sector);
   Task<Status> write =
       operation.values.front() == 0
-          ? volume.write_zeroes(offset, get_length(operation), connection_)
-          : volume.write(offset, context_.codec.encode_sectors(operation.first_sector, operation.values), connection_);
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await write);
+          ? connection.write_zeroes(offset, get_length(operation))
+          : connection.write(offset, context_.codec.encode_sectors(operation.first_sector, operation.values));
+  const Status status = co_await write;
+  has_ended |= !absl::IsAborted(status);
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
   FEDPOOL_COVER("workload.acknowledged_write");
   operation.kind = Kind::kWrite;
   for (const uint64_t sector : list_first_sectors(operation)) {
@@ -216,14 +276,14 @@ bool CheckedVolume::is_zeroing_of_empty_block(const HistoryOperation& write, uin
   });
 }
 
-void CheckedVolume::record_operation(HistoryOperation operation) {
+void CheckedVolume::record_operation(HistoryOperation operation, bool has_ended) {
   if (operation.kind == Kind::kIndeterminateWrite) FEDPOOL_COVER("workload.indeterminate_write");
   // A request that starts after a write has failed belongs to a later epoch.
-  operation.end_time = to_history_time(context_.simulation.get_time());
+  if (has_ended) operation.end_time = to_history_time(context_.simulation.get_time());
   const uint64_t first_block = operation.first_sector / kSectorsPerBlock;
   const client::ShardRange location = map_block(first_block);
-  log_debug("{} {} {}: start_time={} first_block={} (shard {} block {}) sector_count={} first_value={}",
-            operation.client, context_.pools.at(pool_id_).name, operation.get_kind_name(), operation.start_time,
+  log_debug("{} {} {}: connection={} start_time={} first_block={} (shard {} block {}) sector_count={} first_value={}",
+            operation.client, context_.pools.at(pool_id_).name, operation.get_kind_name(), operation.connection_index, operation.start_time,
             first_block, location.shard_index, location.blocks.begin, operation.values.size(), operation.values[0]);
   history_.push_back(std::move(operation));
 }
@@ -231,17 +291,6 @@ void CheckedVolume::record_operation(HistoryOperation operation) {
 uint64_t CheckedVolume::get_length(const HistoryOperation& operation) const {
   return context_.codec.get_offset(operation.first_sector + operation.values.size()) -
          context_.codec.get_offset(operation.first_sector);
-}
-
-void CheckedVolume::split_history_by_block() {
-  for (const HistoryOperation& operation : std::exchange(history_, {})) {
-    for (const uint64_t sector : list_first_sectors(operation)) {
-      HistoryOperation& part = history_.emplace_back(operation);
-      part.first_sector = sector;
-      part.values.erase(part.values.begin(), part.values.begin() + (sector - operation.first_sector));
-      part.values.resize(std::min(part.values.size(), kSectorsPerBlock - sector % kSectorsPerBlock));
-    }
-  }
 }
 
 // A write that was read but never acknowledged may vanish when every disk that holds it is destroyed, or one is rolled

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/volume/volume_map.h"
+#include "simulation/history/closed_connections.h"
 #include "simulation/seeded/run_context.h"
 
 namespace fedpool::simulation {
@@ -18,6 +19,17 @@ struct TenantRequest {
   [[nodiscard]] bool is_write() const { return type == Type::kWrite || type == Type::kWriteZeroes; }
 };
 
+// A connection of a client to a front end.
+struct ConnectionRecord {
+  size_t index = 0;  // 0 stands for direct calls of a volume, whose cancellation takes effect at once.
+  std::string gateway_name;
+  TimePoint open_time;
+  TimePoint close_time = TimePoint::max();
+  bool has_disconnect_request = false;
+  bool requires_completion = false;
+  std::shared_ptr<const PeerActivity> gateway_activity;
+};
+
 // Sends requests to one volume, and records their history. Checks at once that a read returns
 // well-formed data, and that an acknowledged write is durable in as many racks as its pool requires.
 class CheckedVolume {
@@ -26,6 +38,9 @@ class CheckedVolume {
 
   // May be cancelled.
   Task<Status> run_request(SimulatedGateway& gateway, TenantRequest request);
+  Task<Status> run_request(BlockConnection& connection, const ConnectionRecord& record, TenantRequest request);
+  // Assigns the index. The caller keeps the result up to date.
+  ConnectionRecord& add_connection(ConnectionRecord record);
   void check_history();
 
   [[nodiscard]] PoolId get_pool_id() const { return pool_id_; }
@@ -46,18 +61,18 @@ class CheckedVolume {
     }
   };
 
-  Task<Status> run_read(client::Volume& volume, HistoryOperation operation);
-  Task<Status> run_allocation_query(client::Volume& volume, HistoryOperation operation);
-  Task<Status> run_write(client::Volume& volume, HistoryOperation operation);
+  Task<Status> run_read(BlockConnection& connection, HistoryOperation operation);
+  Task<Status> run_allocation_query(BlockConnection& connection, HistoryOperation operation);
+  Task<Status> run_write(BlockConnection& connection, HistoryOperation operation);
   // Returns the version that holds `write` from `sector` to the end of its block, or zero without a quorum.
   [[nodiscard]] Version find_quorum_version(const HistoryOperation& write, uint64_t sector) const;
   [[nodiscard]] bool was_block_stored(uint64_t block, int64_t time) const;
   [[nodiscard]] bool is_zeroing_of_empty_block(const HistoryOperation& write, uint64_t sector) const;
-  void record_operation(HistoryOperation operation);
+  void record_operation(HistoryOperation operation, bool has_ended = true);
   [[nodiscard]] uint64_t get_length(const HistoryOperation& operation) const;
   // Checks the history without the reads that ended after `end_time`.
   void check_reads_until(TimePoint end_time) const;
-  void split_history_by_block();
+  [[nodiscard]] std::vector<ConnectionHistory> list_connection_histories() const;
   void forget_rolled_back_reads(const Rollback& rollback);
   // Returns where the value that `write` gives `sector` was durable at `time`.
   [[nodiscard]] Holders find_holders(const HistoryOperation& write, uint64_t sector, TimePoint time) const;
@@ -66,7 +81,8 @@ class CheckedVolume {
   PoolId pool_id_;
   proto::VolumeLayout layout_;
   client::VolumeMap map_;
-  TenantConnection connection_;
+  TenantConnection origin_;
+  std::deque<ConnectionRecord> connections_;
   uint64_t last_value_ = 0;
   std::vector<HistoryOperation> started_writes_;
   std::vector<HistoryOperation> history_;

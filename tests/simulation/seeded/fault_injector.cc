@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "simulation/seeded/convergence.h"
+#include "simulation/seeded/front_end_workload.h"
 #include "simulation/seeded/random_choices.h"
 
 namespace fedpool::simulation {
@@ -10,12 +11,13 @@ namespace {
 
 constexpr Duration kPollInterval = 100ms;
 
-std::vector<FaultKind> list_fault_kinds() {
+std::vector<FaultKind> list_fault_kinds(bool has_front_ends) {
   std::vector<FaultKind> kinds;
   for (const auto list_kinds : {list_process_faults, list_network_faults, list_disk_faults, list_quorum_faults,
                                 list_declaration_faults, list_operator_actions}) {
     std::ranges::copy(list_kinds(), std::back_inserter(kinds));
   }
+  if (has_front_ends) std::ranges::copy(list_front_end_faults(), std::back_inserter(kinds));
   return kinds;
 }
 
@@ -40,7 +42,7 @@ class FaultInjector {
       co_return co_await run_schedule(draw_kinds({kOneServer, kGateway, kOperator}), interval / 2);
     const FaultScope widest_scope = scenario_.is_single_failure() ? kOneServer : kManyServers;
     tasks_.spawn(run_schedule(draw_kinds({kOneServer, widest_scope}), interval));
-    if (random_.draw_bool(0.7)) tasks_.spawn(run_schedule(draw_kinds({kGateway}), interval));
+    if (random_.draw_bool(0.7) || scenario_.has_front_ends) tasks_.spawn(run_schedule(draw_kinds({kGateway}), interval));
     if (random_.draw_bool(0.7)) tasks_.spawn(run_schedule(draw_kinds({kOperator}), 3 * interval));
     while (!tasks_.is_empty()) co_await sleep_for(simulation_, kPollInterval);
   }
@@ -49,7 +51,7 @@ class FaultInjector {
   // A run with few kinds combines them more often than a run with all kinds does (swarm testing).
   std::vector<FaultKind> draw_kinds(const std::set<FaultScope>& scopes) {
     std::vector<FaultKind> kinds;
-    for (const FaultKind& kind : list_fault_kinds()) {
+    for (const FaultKind& kind : list_fault_kinds(scenario_.has_front_ends)) {
       if (scopes.contains(kind.scope)) kinds.insert(kinds.end(), kind.weight, kind);
     }
     const auto is_focused = [&](const FaultKind& kind) { return scenario_.focused_faults.contains(kind.name); };
@@ -155,6 +157,6 @@ Task<> inject_faults(RunContext& context, std::list<Workload>& workloads) {
   co_await FaultInjector(context, workloads).run();
 }
 
-void register_fault_counters() { std::ranges::for_each(list_fault_kinds(), get_fault_counter); }
+void register_fault_counters() { std::ranges::for_each(list_fault_kinds(/*has_front_ends=*/true), get_fault_counter); }
 
 }  // namespace fedpool::simulation

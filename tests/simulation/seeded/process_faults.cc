@@ -68,7 +68,9 @@ Task<> disturb_clock(Fault fault, SimulatedProcess& process) {
   Random& random = fault.context.random;
   if (random.draw_bool(0.7)) process.jump_clock(draw_log_uniform(random, 10ms, 2h));
   if (random.draw_bool(0.5)) process.jump_wall_clock(draw_value(random, {-1, 1}) * draw_log_uniform(random, 1s, 999h));
-  process.set_clock_rate(draw_value(random, {0.5, 0.9, 1.0, 1.1, 3.0}));
+  const double rate = draw_value(random, {0.5, 0.9, 1.0, 1.1, 3.0});
+  fault.context.min_clock_rate = std::min(fault.context.min_clock_rate, rate);
+  process.set_clock_rate(rate);
   co_await fault.wait_for_end();
   process.set_clock_rate(1);
 }

@@ -59,6 +59,11 @@ struct RunContext {
   TimePoint convergence_time;
   // By process index: when the latest fault of a gateway ended.
   std::map<size_t, TimePoint> gateway_fault_end_times;
+  // The lowest rate that the clock of any process has had.
+  double min_clock_rate = 1;
+  // For the clients of the front ends.
+  std::map<PoolId, proto::PoolCredential> credentials;
+  size_t client_count = 0;
   // Notified shortly before a fault starts, and when it ends.
   Condition fault_changed{simulation};
 };

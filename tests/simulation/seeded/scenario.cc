@@ -223,6 +223,13 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.former_voter_probability = 1;
       scenario.focused_faults = {"sole_voter_disk", "old_disk", "partition", "drain", "scratch_pools"};
       break;
+    case Focus::kConnections:
+      scenario.has_front_ends = true;
+      scenario.removal_probability = scenario.former_voter_probability = 0;
+      cluster.gateway_count = std::max<size_t>(cluster.gateway_count, 2);
+      scenario.mean_fault_interval = scenario.fault_phase_duration / 30;
+      scenario.focused_faults = {"client_failover", "gateway_shutdown", "slow_disk", "stalled_disk", "pause", "resets"};
+      break;
     case Focus::kLargeFleet:
       scenario.is_large_fleet = true;
       break;
@@ -308,6 +315,7 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   }
   scenario.cluster.concurrent_init_count = draw_value(random, {1, 1, 1, 3});
   scenario.is_large_fleet = random.draw_bool(0.15);
+  scenario.has_front_ends = seed % 7 >= 5;
   apply_focus(scenario, focus, random);
   scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
                                        bytes_per_second = scenario.device_bytes_per_second](
@@ -327,6 +335,7 @@ std::string describe_scenario(const Scenario& scenario) {
                                  scenario.cluster.rack_count, scenario.cluster.servers_per_rack,
                                  scenario.cluster.gateway_count, kOverlapNames.at(to_number(scenario.overlap)));
   for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
+  if (scenario.has_front_ends) text += " front_ends";
   return scenario.is_large_fleet ? text + " large_fleet" : text;
 }
 

@@ -39,6 +39,7 @@ enum class Focus {
   kFailedWrites,    // Gateways crash with writes on servers that the next owner cannot reach.
   kLostBlocks,      // The only intact copy of a block is silent, or no copy is intact.
   kLateVolumes,     // A volume is created while voters are silent, just before most racks are destroyed.
+  kConnections,     // Clients of the front ends that close with writes in flight, and connect again.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
 };
 
@@ -90,6 +91,8 @@ struct Scenario {
   double former_voter_probability = 0.02;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
   bool is_large_fleet = false;
+  // Whether clients also connect to the front ends of the gateways.
+  bool has_front_ends = false;
   uint64_t min_device_bytes = 0;
   // If nonzero, every device is limited to it, so that a repair takes seconds.
   uint64_t device_bytes_per_second = 0;

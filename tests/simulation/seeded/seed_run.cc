@@ -7,6 +7,7 @@
 #include "simulation/seeded/block_loss.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault_injector.h"
+#include "simulation/seeded/front_end_workload.h"
 #include "simulation/seeded/lasting_faults.h"
 #include "simulation/seeded/outage.h"
 #include "simulation/seeded/random_choices.h"
@@ -28,6 +29,7 @@ class SeedRun {
         for (Workload& workload : workloads_) workload.start_tenants(gateway);
       });
     }
+    if (context_.scenario.has_front_ends) start_clients();
     tasks_.spawn(supervise_servers(context_));
     tasks_.spawn(track_recovery(context_));
   }
@@ -95,7 +97,17 @@ class SeedRun {
     for (Workload& workload : workloads_) workload.get_volume().check_history();
   }
 
+  void start_clients() {
+    start_front_ends(context_);
+    for (Workload& workload : workloads_) {
+      for (size_t count = draw_between(context_.random, 1, 3); count > 0; --count) {
+        clients_.spawn(run_front_end_client(context_, workload));
+      }
+    }
+  }
+
   void stop_tenants() {
+    clients_.cancel_all();
     for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.get_tasks().cancel_all();
   }
 
@@ -232,12 +244,15 @@ class SeedRun {
       run_request(kWrite, range);
       run_request(kRead, range);
     }
+    if (context_.scenario.has_front_ends) check_front_ends(context_, workload);
     volume.check_history();
   }
 
   void delete_pools() {
     context_.copy_counts.clear_acknowledgments();
     for (const auto& [pool_id, pool] : std::exchange(context_.pools, {})) {
+      // The manager counts a client of a crashed gateway as attached for 30 s.
+      if (context_.scenario.has_front_ends) cluster_.advance_time(35s);
       const Status status = cluster_.run_task(cluster_.get_admin().delete_pool(pool.name));
       FEDPOOL_CHECK(status.ok(), "liveness: failed deletion of a healthy pool: {}", status.ToString());
     }
@@ -249,6 +264,7 @@ class SeedRun {
   std::list<Workload> workloads_;
   ShardSet permitted_losses_;
   std::set<PoolId> accepted_pool_ids_;
+  TaskScope clients_;
   TaskScope tasks_;
 };
 

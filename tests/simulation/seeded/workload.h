@@ -18,6 +18,8 @@ class Workload {
   // Writes the blocks outside the hot ranges, with one request per `request_blocks`.
   Task<> write_cold_blocks(SimulatedGateway& gateway, uint64_t request_blocks, size_t max_concurrent_requests);
 
+  TenantRequest draw_request(bool is_write);
+
   CheckedVolume& get_volume() { return volume_; }
   [[nodiscard]] const std::vector<BlockRange>& get_hot_ranges() const { return hot_ranges_; }
 
@@ -30,7 +32,6 @@ class Workload {
   Task<> run_tenant(SimulatedGateway& gateway, bool is_read_only);
   Task<> send_request(SimulatedGateway& gateway, TenantRequest request);
   Task<> start_bursts(Condition& trigger, double probability);
-  TenantRequest draw_request(bool is_write);
 
   RunContext& context_;
   Random& random_;

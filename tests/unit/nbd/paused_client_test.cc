@@ -2,7 +2,7 @@
 #include <netinet/tcp.h>
 
 #include "nbd/server.h"
-#include "unit/nbd/client_messages.h"
+#include "simulation/cluster/nbd_messages.h"
 #include "unit/nbd/memory_catalog.h"
 #include "unit/runtime/linux_network_fixture.h"
 

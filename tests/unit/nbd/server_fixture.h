@@ -6,7 +6,7 @@
 #include "runtime/tls_stream.h"
 #include "simulation/runtime/simulation.h"
 #include "simulation/runtime/status_matchers.h"
-#include "unit/nbd/client_messages.h"
+#include "simulation/cluster/nbd_messages.h"
 #include "unit/nbd/memory_catalog.h"
 #include "unit/runtime/stream_recorder.h"
 

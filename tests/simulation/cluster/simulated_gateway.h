@@ -31,8 +31,10 @@ class SimulatedGateway {
 
   // Listens at get_address() for each FrontEnd, now and after each later start().
   void start_front_ends(nbd::ServerOptions options);
-  // As after SIGTERM. Cancel the task before crash().
-  Task<> shut_down_front_ends(Duration timeout) { return nbd_server_->shut_down(timeout); }
+  // Starts to close their connections, as after SIGTERM.
+  void shut_down_front_ends(Duration timeout) {
+    if (nbd_server_) tasks_.spawn(nbd_server_->shut_down(timeout));
+  }
   [[nodiscard]] bool has_front_ends() const { return nbd_options_.has_value(); }
   [[nodiscard]] Address get_address(FrontEnd front_end) const;
   [[nodiscard]] size_t get_connection_count() const { return nbd_server_ ? nbd_server_->get_connection_count() : 0; }

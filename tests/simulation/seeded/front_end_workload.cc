@@ -120,14 +120,11 @@ Task<> fail_over_client(Fault fault) {
 
 Task<> shut_down_gateway(Fault fault) {
   SimulatedGateway& gateway = fault.gateway;
-  Condition stopped(fault.context.simulation);
-  TaskScope shutdown;
-  shutdown.spawn([&]() -> Task<> {
-    co_await gateway.shut_down_front_ends(kShutdownTimeout);
-    stopped.notify_all();
-  });
-  if (!shutdown.is_empty()) co_await stopped.wait_for(2 * kShutdownTimeout);
-  shutdown.cancel_all();
+  gateway.shut_down_front_ends(kShutdownTimeout);
+  const TimePoint deadline = fault.context.simulation.get_time() + 2 * kShutdownTimeout;
+  while (gateway.get_connection_count() > 0 && fault.context.simulation.get_time() < deadline) {
+    co_await sleep_for(fault.context.simulation, 10ms);
+  }
   gateway.crash();
   co_await fault.wait_for_end();
   restart_gateway(gateway);

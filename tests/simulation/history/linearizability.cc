@@ -76,15 +76,6 @@ std::string describe_violation(BlockHistory accesses) {
 
 }  // namespace
 
-bool has_observed(const HistoryOperation& read, const HistoryOperation& write) {
-  if (read.end_time < write.start_time) return false;
-  const uint64_t end = std::min(read.first_sector + read.values.size(), write.first_sector + write.values.size());
-  for (uint64_t sector = std::max(read.first_sector, write.first_sector); sector < end; ++sector) {
-    if (read.values[sector - read.first_sector] == write.values[sector - write.first_sector]) return true;
-  }
-  return false;
-}
-
 std::vector<HistoryOperation> split_at_blocks(std::span<const HistoryOperation> history) {
   std::vector<HistoryOperation> parts;
   for (const auto& [block_index, accesses] : split_by_block(history)) {

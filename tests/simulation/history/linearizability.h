@@ -36,9 +36,6 @@ struct HistoryOperation {
   [[nodiscard]] std::string_view get_kind_name() const { return kKindNames.at(static_cast<size_t>(kind)); }
 };
 
-// Whether `read` may have returned a sector of `write`.
-bool has_observed(const HistoryOperation& read, const HistoryOperation& write);
-
 // Returns the part of each operation in each of its blocks.
 std::vector<HistoryOperation> split_at_blocks(std::span<const HistoryOperation> history);
 

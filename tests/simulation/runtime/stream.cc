@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxSegmentBytes = 64 * kKiB - 1;
 constexpr Duration kMinRetransmissionDelay = 200ms;
 constexpr Duration kMaxRetransmissionDelay = 1600ms;
+// An idle socket fails this long after its peer has lost power, as with the options of the Linux runtime.
+constexpr Duration kKeepAliveTimeout = 60s;
 
 Status make_reset_error() { return absl::UnavailableError("connection reset by peer"); }
 
@@ -54,6 +56,14 @@ class Pipe {
     received_.clear();
     arrival_timer_.cancel();
     close_status_ = make_reset_error();
+    is_reset_ = true;
+    if (reader_ != nullptr) reader_->post();
+  }
+
+  // Ends the stream after the data that has arrived.
+  void fail_reader() {
+    if (close_status_) return;
+    close_status_ = absl::UnavailableError("connection timed out");
     is_reset_ = true;
     if (reader_ != nullptr) reader_->post();
   }
@@ -236,6 +246,7 @@ class SimulatedStream final : public Stream, public ProcessResource {
       close_socket(make_reset_error());
     } else {
       outgoing_.stop_retransmission();
+      simulation_.schedule_callback(kKeepAliveTimeout, [connection = connection_, &pipe = outgoing_] { pipe.fail_reader(); });
       close_socket(std::nullopt);
     }
   }

@@ -27,6 +27,15 @@ std::vector<uint64_t> list_first_sectors(const HistoryOperation& operation) {
   return sectors;
 }
 
+bool has_observed(const HistoryOperation& read, const HistoryOperation& write) {
+  if (read.end_time < write.start_time) return false;
+  const uint64_t end = std::min(read.first_sector + read.values.size(), write.first_sector + write.values.size());
+  for (uint64_t sector = std::max(read.first_sector, write.first_sector); sector < end; ++sector) {
+    if (read.values[sector - read.first_sector] == write.values.front()) return true;
+  }
+  return false;
+}
+
 // Returns when a request first showed that the failed `write` was gone: an acknowledged write of its block that did not
 // end before it started, or a read without it that started after both it and `loss_time`.
 int64_t find_disappearance_time(const std::vector<HistoryOperation>& history, const HistoryOperation& write,

@@ -251,9 +251,13 @@ class SeedRun {
   void delete_pools() {
     context_.copy_counts.clear_acknowledgments();
     for (const auto& [pool_id, pool] : std::exchange(context_.pools, {})) {
-      // The manager counts a client of a crashed gateway as attached for 30 s.
-      if (context_.scenario.has_front_ends) cluster_.advance_time(35s);
-      const Status status = cluster_.run_task(cluster_.get_admin().delete_pool(pool.name));
+      // The clients of a gateway that has lost power count as attached until 30 s after its link has timed out.
+      const TimePoint deadline = context_.simulation.get_time() + (context_.scenario.has_front_ends ? 100s : 0s);
+      Status status;
+      while (absl::IsFailedPrecondition(status = cluster_.run_task(cluster_.get_admin().delete_pool(pool.name))) &&
+             context_.simulation.get_time() < deadline) {
+        cluster_.advance_time(5s);
+      }
       FEDPOOL_CHECK(status.ok(), "liveness: failed deletion of a healthy pool: {}", status.ToString());
     }
     wait_for_final_state();

@@ -76,6 +76,23 @@ TEST_F(ClosedConnectionTest, DelayedCloseStopsWriteAfterLaterConnection) {
   }
 }
 
+TEST_F(ClosedConnectionTest, DelayedCloseStopsWriteAfterReadOfLaterConnection) {
+  abandon_write_in_partition(true);
+  ++volume.fence_count;
+  ASSERT_EQ(attach_client().run_request(kCommandRead, 0, 1), kSuccess);
+  heal_after(6s);
+  EXPECT_EQ(volume.content[0], 0);
+}
+
+TEST_F(ClosedConnectionTest, FirstReadWaitsForWritesWhoseCloseArrivedAfterTheHandshake) {
+  abandon_write_in_partition(true);
+  TestClient& client = attach_client();
+  simulation.get_network().heal_all();
+  simulation.advance_time(1s);
+  ASSERT_EQ(client.run_request(kCommandRead, 0, 1), kSuccess);
+  EXPECT_EQ(client.receive_bytes(1), "x");
+}
+
 TEST_F(ClosedConnectionTest, TlsWriteBeforeDisconnectRequestAndCloseIsApplied) {
   volume.write_latency = 1s;
   send_write_and_close(attach_tls_client(), 0);

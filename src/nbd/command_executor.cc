@@ -1,7 +1,6 @@
 #include "nbd/command_executor.h"
 
 #include "base/log.h"
-#include "base/test_hooks.h"
 
 namespace fedpool::nbd {
 namespace {
@@ -142,7 +141,7 @@ Task<bool> CommandExecutor::execute_part(SplitRequest& whole, uint64_t offset, u
   }
   if (absl::IsAborted(status)) co_return finish_request(whole.request, status);
   if (!status.ok()) failure_time_ = scheduler_.get_time();
-  if (!FEDPOOL_PLANTED_BUG("nbd.ignore_failed_part")) whole.status.Update(status);
+  whole.status.Update(status);
   whole.unfinished_bytes -= length;
   co_return whole.unfinished_bytes > 0 || finish_request(whole.request, whole.status);
 }

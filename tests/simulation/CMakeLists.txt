@@ -55,7 +55,7 @@ else()
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
-                late_volumes declarations)
+                late_volumes declarations connections)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   # See journal/bugs/disk_identity/rebooted-replicas-wait-in-move.md.
@@ -81,5 +81,9 @@ else()
   add_planted_bug_test(absent_racks "unreadable with a majority" recovery_ignores_racks pool.ignore_disk_evidence)
   add_planted_bug_test(slow_repairs "unreadable with a majority" pool.destination_votes_at_once)
   add_planted_bug_test(many_gateways "unavailable despite a standby" fence_without_turn)
+  add_planted_bug_test(
+    connections "late write of a closed connection"
+    nbd.skip_probe nbd.ignore_close nbd.ignore_later_read nbd.ignore_later_write nbd.overtake_closed_connection
+    nbd.no_grace_period nbd.endless_grace_period)
   add_planted_bug_test(none "liveness" ignore_black_hole)
 endif()

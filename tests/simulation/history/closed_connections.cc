@@ -17,7 +17,7 @@ using Kind = HistoryOperation::Kind;
 using History = std::vector<HistoryOperation>;
 using Connections = std::span<const ConnectionHistory>;
 
-Status check_with_release_times(History history, Connections connections) {
+History apply_release_times(History history, Connections connections) {
   for (HistoryOperation& operation : history) {
     const ConnectionHistory& connection = connections[operation.connection_index];
     if (operation.kind != Kind::kIndeterminateWrite) continue;
@@ -25,7 +25,7 @@ Status check_with_release_times(History history, Connections connections) {
     // A write that starts after release_time never reaches the gateway.
     operation.end_time = std::min(operation.end_time, std::max(operation.start_time, connection.release_time));
   }
-  return check_linearizability(history);
+  return history;
 }
 
 bool is_successor(const HistoryOperation& other, const HistoryOperation& write, Connections connections) {
@@ -54,19 +54,26 @@ std::set<int64_t> list_separation_times(const History& history, const HistoryOpe
   return times;
 }
 
-Status check_successors(const History& history, size_t write_index, Connections connections) {
-  Status status;
-  for (const int64_t time : list_separation_times(history, history[write_index], connections)) {
-    History separated = history;
-    separated[write_index].end_time = time;
-    for (HistoryOperation& other : separated) {
-      if (is_successor(other, history[write_index], connections)) other.start_time = std::max(other.start_time, time + 1);
-    }
-    const Status result = check_with_release_times(std::move(separated), connections);
-    if (result.ok()) return result;
-    status.Update(result);
+History separate_successors(History history, size_t write_index, int64_t time, Connections connections) {
+  for (HistoryOperation& other : history) {
+    if (is_successor(other, history[write_index], connections)) other.start_time = std::max(other.start_time, time + 1);
   }
-  return status;
+  history[write_index].end_time = time;
+  return apply_release_times(std::move(history), connections);
+}
+
+Status check_successors(const History& history, size_t write_index, Connections connections) {
+  const std::set<int64_t> times = list_separation_times(history, history[write_index], connections);
+  const auto separate = [&](int64_t time) { return separate_successors(history, write_index, time, connections); };
+  if (times.empty() || is_linearizable(separate(*times.begin()))) return absl::OkStatus();
+  const auto is_too_early = [&](int64_t time) {
+    History bounded = history;
+    bounded[write_index].end_time = time;
+    return !is_linearizable(apply_release_times(std::move(bounded), connections));
+  };
+  const auto first_time = std::ranges::partition_point(times, is_too_early);
+  if (std::ranges::any_of(first_time, times.end(), is_linearizable, separate)) return absl::OkStatus();
+  return check_linearizability(separate(*times.begin()));
 }
 
 // `history` has the operations of one block.
@@ -77,7 +84,7 @@ Status check_block(const History& history, Connections connections) {
     const std::set<int64_t> times = list_separation_times(history, write, connections);
     if (!times.empty()) write.end_time = *times.begin();
   }
-  if (check_with_release_times(std::move(earliest), connections).ok()) return absl::OkStatus();
+  if (is_linearizable(apply_release_times(std::move(earliest), connections))) return absl::OkStatus();
   for (size_t index = 0; index < history.size(); ++index) {
     FEDPOOL_RETURN_IF_ERROR(check_successors(history, index, connections));
   }
@@ -87,7 +94,7 @@ Status check_block(const History& history, Connections connections) {
 }  // namespace
 
 Status check_connection_order(std::span<const HistoryOperation> history, Connections connections) {
-  FEDPOOL_RETURN_IF_ERROR(check_with_release_times({history.begin(), history.end()}, connections));
+  FEDPOOL_RETURN_IF_ERROR(check_linearizability(apply_release_times({history.begin(), history.end()}, connections)));
   if (std::ranges::count(history, kNoEndTime, &HistoryOperation::end_time) == 0) return absl::OkStatus();
   std::map<uint64_t, History> history_by_block;
   for (HistoryOperation& part : split_at_blocks(history)) {

@@ -95,12 +95,17 @@ std::vector<HistoryOperation> split_at_blocks(std::span<const HistoryOperation> 
 
 Status check_linearizability(std::span<const HistoryOperation> history) {
   for (const auto& [block_index, accesses] : split_by_block(history)) {
-    const Result<bool> is_linearizable = find_linearization(accesses);
+    const Result<bool> has_linearization = find_linearization(accesses);
     const std::string prefix = fmt::format("block {}: ", block_index);
-    if (!is_linearizable.ok()) return absl::ResourceExhaustedError(prefix + get_message(is_linearizable.status()));
-    if (!*is_linearizable) return absl::DataLossError(prefix + describe_violation(accesses));
+    if (!has_linearization.ok()) return absl::ResourceExhaustedError(prefix + get_message(has_linearization.status()));
+    if (!*has_linearization) return absl::DataLossError(prefix + describe_violation(accesses));
   }
   return absl::OkStatus();
+}
+
+bool is_linearizable(std::span<const HistoryOperation> history) {
+  return std::ranges::all_of(split_by_block(history),
+                             [](const auto& entry) { return find_linearization(entry.second).value_or(false); });
 }
 
 }  // namespace fedpool::simulation

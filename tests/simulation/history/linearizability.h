@@ -44,5 +44,7 @@ std::vector<HistoryOperation> split_at_blocks(std::span<const HistoryOperation> 
 // Fails with kDataLoss and an excerpt that ends at the first impossible read, or with kResourceExhausted if one block
 // has too many concurrent writes to decide.
 Status check_linearizability(std::span<const HistoryOperation> history);
+// Equals check_linearizability(history).ok(), and saves the searches for the excerpt.
+bool is_linearizable(std::span<const HistoryOperation> history);
 
 }  // namespace fedpool::simulation

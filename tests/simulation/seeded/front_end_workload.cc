@@ -135,10 +135,13 @@ Task<Status> use_healthy_volume(FrontEndClient& client, SimulatedGateway& gatewa
   FEDPOOL_CO_RETURN_IF_ERROR(co_await client.connect(gateway, front_end, kHealthyTimeout));
   revisit_blocks(client, writes, /*overwrites=*/true);
   FEDPOOL_CO_RETURN_IF_ERROR(co_await client.wait_for_replies(kHealthyTimeout));
+  // The gateway then finds the write, the disconnect request and the close together.
+  gateway.get_process().pause();
   revisit_blocks(client, writes, /*overwrites=*/true);
   // TCP may discard the requests of a closed socket.
   if (front_end == FrontEnd::kNbdUnix) client.require_completion();
   co_await client.end_connection(Ending::kDisconnectAndClose);
+  gateway.get_process().resume();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await client.connect(gateway, front_end, kHealthyTimeout));
   revisit_blocks(client, writes, /*overwrites=*/false);
   co_return co_await client.wait_for_replies(kHealthyTimeout);

@@ -9,7 +9,7 @@ CORE_COUNT := $(shell nproc)
 PYTEST_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 5 + 2 )))
 REPRODUCTION_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 3 + 1 )))
 
-.PHONY: bench-scale bench-size build build-test build-releases test test-reproductions test-known-issues simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
+.PHONY: bench-scale bench-size build build-test build-releases test test-slow test-reproductions test-known-issues simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -28,6 +28,10 @@ build-releases: build-test
 test: build-releases
 	ctest --test-dir build/test --parallel $(CORE_COUNT) --output-on-failure
 	$(PYTHON) -m pytest --quiet --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadgroup
+
+# Run it before each release, on an idle machine: some of these tests measure latencies.
+test-slow: build-releases
+	$(PYTHON) -m pytest --quiet -m slow --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadgroup
 
 test-reproductions: MARKER = reproduction
 test-known-issues: MARKER = 'open_bug or ci_script'

@@ -9,9 +9,13 @@ not enough: some entries name a test of a neighbouring bug, or only the script i
 | Script | Test |
 |---|---|
 | `abandoned_delete_destroys_new_volume` | `HttpServer.CancelsAChangeWhoseClientHasDisconnected` |
+| `abandoned_http_change_not_audited` | `test_change_whose_client_has_disconnected_is_logged` |
+| `abandoned_http_changes_block_api` | `test_abandoned_changes_use_up_no_connection` |
 | `abandoned_trim_blocks_shard` | `SettlementTest.AbandonedTrimIsOverwrittenInShortStepsAndKeepsTheHoles` |
 | `aborted_trim_blocks_repair` | `SparseTrim.DelaysNoRepairOnceItIsAborted` |
 | `attachments_starve_tls_write` | `ClosedConnectionTest.AttachmentRequiresNoNewProof` |
+| `audit_log_omissions` | `test_refused_requests_are_logged` |
+| `audit_log_omits_oversized_request` | `test_oversized_requests_are_logged` |
 | `block_status_exceeds_memory_limit` | `TransmissionTest.BlockStatusIsChargedByItsLength` |
 | `block_status_stalls_other_pools` | `RequestQueue.BlockStatusRequestsArePaced` |
 | `blocked_rack_drain_drops_voters` | `GroupHostTest.DrainingRackVotesUntilItsDataHasMoved` |
@@ -55,6 +59,7 @@ not enough: some entries name a test of a neighbouring bug, or only the script i
 | `failed_write_returns_with_two_copies` | `CommitState.CompleteRangeOutlastsALaterIncompleteWrite` |
 | `failing_source_blocks_repair` | `Corruption.SourcesWithReadErrorsDoNotDelayAMove` |
 | `failures_during_drain` | `ShardRecovery.ReadsSurviveTheLossOfDestinationReplicaAndVoterQuorum` |
+| `fence_waits_for_unneeded_slow_link` | `test_fence_does_not_wait_for_a_slow_link_that_no_majority_needs` |
 | `foreign_data_over_old_store` | `test_foreign_data_over_a_store_is_refused_and_left_unchanged` |
 | `former_majority_serves_stale_layout` | `FormerReplicas.AreNoMajorityOfTheirShard` |
 | `full_replica_blocks_reads` | `SettlementTest.WriteThatAFullReplicaRefusedAffectsOnlyItsBlock` |
@@ -76,32 +81,44 @@ not enough: some entries name a test of a neighbouring bug, or only the script i
 | `healthy_with_write_on_dead_standby` | `SilentStandby.DegradesThePoolUntilEveryReplicaHasItsWrites` |
 | `http_api_needs_original_join_address` | `test_every_thread_works_after_the_join_server_has_died` |
 | `http_header_limit_not_cumulative` | `HttpServer.LimitsTheSumOfAllHeaderSegments` |
+| `http_init_needs_original_join_address` | `test_gateway_repeats_it_after_its_join_server_has_died` |
 | `http_trailer_aborts_gateway` | `HttpServer.RefusesOversizedTrailer` |
 | `hung_disk_not_reported` | `DiskCondition.StalledDiskIsListedAndCanBeRetiredWhileItsServerRuns` |
 | `idle_thread_join_address` | `test_every_thread_works_after_the_join_server_has_died` |
 | `index_full_with_few_volumes` | `SmallObjectTest.FullDeviceAcceptsOverwrites` |
 | `inherited_p99_miss_ends_early` | `Degradation.FewLateRequestsProlongAnInheritedMiss` |
+| `init_counts_silent_server_twice` | `test_succeeds_with_two_of_three_servers_that_join_by_host_name` |
+| `init_refuses_per_rack_join_names` | `test_succeeds_if_each_rack_has_its_own_join_names` |
 | `intermittent_reads_lose_drained_data` | `StoreReadErrorTest.FailuresThatAlternateWithSuccessfulReadsAreNoDataLoss` |
 | `interrupted_rewrite_blocks_read_only_block` | `ReadOnlyResumption.InterruptedRewriteLeavesItsBlockReadable` |
 | `isolated_voter_serves_stale_layout` | `IsolatedVoters.DoNotServeALayoutFromBeforeAConfirmedChange` |
 | `killed_tls_client_late_write` | `SecondConnection.ReadsNoLateWriteOfOneThatClosedBeforeItStarted` |
+| `killed_tls_client_stale_write` | `test_client_is_killed_during_a_slow_write` |
 | `late_write_after_disconnect` | `ClosedConnectionTest.PauseOfWaitingConnectionCountsTowardItsGracePeriod` |
 | `latency_alert_fires_for_large_requests` | `TrafficMeter.P99IsPerIoUnitAndHistogramIsPerRequest` |
 | `maintenance_dry_run_accepts_invalid_duration` | `test_dry_run_of_a_maintenance_validates_the_duration` |
+| `maintenance_ignores_standby_space` | `test_is_not_approved_while_full_standbys_fail_writes` |
 | `manager_without_quorum_hides_remedy` | `ThreeServers.ManagerThatCannotCommitStepsDownAndTheStatusAdvisesAConfirmation` |
 | `measured_profile_lost_in_power_loss` | `ReplaceFile.SyncsTheDirectoryAfterTheRename` |
+| `measured_server_attracts_nothing` | `test_new_server_with_a_measured_disk_attracts_replicas` |
 | `mtu_black_hole` | `MtuBlackHole.ServerPortLeavesThePoolHealthy` |
 | `namesake_discards_last_intact_copy` | `LostBlock.StatusNamesASilentReplicaWhoseNameAnotherServerHas` |
 | `namesake_ends_delete_guard` | `ThreeCopies.NamesakesOfASilentMajorityPermitNoUnforcedDeletion` |
 | `namesake_ends_pool_delete_guard` | `ThreeCopies.NamesakesOfAllReplicasPermitNoUnforcedPoolDeletion` |
+| `new_manager_deletes_volume_attached_in_partition` | `test_new_manager_spares_a_volume_that_was_attached_in_a_partition` |
+| `new_server_attracts_nothing` | `test_servers_that_join_through_an_empty_one_attract_replicas` |
 | `one_copy_neighbor_delays_other_pools` | `StoreCorruptionTest.ConfirmationOfAnOnlyCopyDelaysNoOtherObject` |
 | `one_copy_pool_misses_iops` | `StoreCorruptionTest.OnlyCopiesUnderLoadNeedNoEmptyCommitAndSurviveDamage` |
+| `partitioned_gateway_stale_write` | `test_client_fails_over_from_a_partitioned_gateway` |
+| `past_congestion_delays_failover` | `test_failover_costs_only_a_hedge_after_a_congestion` |
+| `paused_gateway_stale_write` | `test_client_fails_over_from_a_paused_gateway` |
 | `paused_reader_slows_large_writes` | `TransmissionTest.UnreadRepliesDoNotSlowTheSplitWriteOfAnotherConnection` |
 | `paused_tls_client_degrades_pool` | `GatewayReports.WaitForTheClientsHostMissesNoWindow` |
 | `paused_tls_client_disconnected` | `PausedClientTest.ZeroWindowOutlastsTheSendTimeout` |
 | `pools_fill_metadata` | `MetadataSpace.RepairsEveryAcceptedPool` |
 | `power_loss_with_absent_rack` | `GroupHostTest.RecoversFromPowerLossWithTwoDeadVotersAndOneOldDisk` |
 | `queued_writes_exceed_memory_limit` | `TransmissionTest.SmallPayloadKeepsNoReceiveBufferAlive` |
+| `rack_drain_skips_namesake` | `test_rack_drain_is_refused_while_one_of_two_servers_with_one_name_is_down` |
 | `rack_drain_skips_silent_server` | `RackDrain.ChangesNothingWhileAServerOfTheRackIsSilent` |
 | `rack_loss_deadlocks_move` | `BlockedMove.KeepsItsDrainingSourceIfAnotherReplicaFailsWithoutAFurtherRack` |
 | `rack_restart_moves_within_grace` | `ServerRestart.NewManagerKeepsTheGracePeriodOfACleanStop` |
@@ -121,13 +138,19 @@ not enough: some entries name a test of a neighbouring bug, or only the script i
 | `rebooted_member_never_resumes` | `TwoCopies.RebootedReplicaResumesWithoutAnyRequest` |
 | `reconnect_order` | `ClosedConnectionTest.ConnectionWaitsForOneThatIsItselfWaiting` |
 | `recoverable_block_reported_lost` | `LostBlock.StatusNamesASilentReplicaWhoseNameAnotherServerHas` |
+| `remove_by_shared_name_hits_namesake` | `test_removal_by_a_shared_name_is_refused_while_one_server_restarts` |
 | `remove_clone_removes_original` | `RemovalGuard.RefusesTheNameOfAStoppedClone` |
+| `remove_drained_clone_removes_original` | `test_retirement_of_a_clone_spares_the_original` |
 | `remove_ignores_gossip_liveness` | `RemovalGuard.RefusesAServerThatOnlyTheCallerCannotReach` |
+| `remove_takes_timeout_for_silence` | `test_removal_takes_no_timeout_of_the_operator_for_silence` |
+| `remove_trusts_one_isolated_server` | `test_removal_does_not_trust_one_server_without_gossip` |
 | `renamed_rack_reports_down_server` | `MembershipTest.RenamedRackLeavesNoDownServer` |
 | `replan_strands_raised_iops` | `RaisedIops.AboveThoseOfOneServerAreMetOnceServersArrive` |
 | `restart_during_disk_replacement` | `ShardRecovery.RepairResumesOnTheDestinationOfItsCancelledMove` |
 | `restart_during_rack_outage` | `test_io_continues_through_a_rack_loss_and_a_restart` |
 | `restart_forgets_recoverable_blocks` | `LostBlocks.OneThatStaysLostDoesNotStopTheSalvageAfterARestart` |
+| `restart_needs_retired_join_names` | `test_servers_restart_after_their_join_names_are_deleted` |
+| `retained_iops_block_raised_capacity` | `test_capacity_grows_on_servers_without_iops_after_the_iops_were_raised` |
 | `retained_versions_stall_repair` | `AbortedWrite.HandoversUnderASealDoNotAccumulateRetainedVersions` |
 | `retried_pool_set_applies_twice` | `LateRequest.TargetChangeTakesEffectOnce` |
 | `returned_rack_lacks_voters` | `GroupHostTest.RegainsTheSixthVoterAsSoonAsItsRackReturns` |
@@ -136,11 +159,15 @@ not enough: some entries name a test of a neighbouring bug, or only the script i
 | `revoke_reports_missing_credential` | `RepeatedRevocation.SucceedsAcrossAManagerRestart` |
 | `revoked_credential_keeps_new_connection` | `PoolCredential.CatalogWithEmptyCacheDetectsRevocationWithoutTheManager` |
 | `revoked_gateway_keeps_http_links` | `test_revocation_cuts_off_the_http_api_and_refusals_are_audited` |
+| `rotation_fails_http_requests` | `test_fails_no_http_request` |
 | `rotation_invalidates_gateway_token_early` | `test_token_of_a_replaced_credential_is_valid_until_the_rotation_ends` |
+| `rotation_skips_unreachable_racks` | `test_is_refused_while_a_server_that_the_operator_cannot_reach_lacks_a_step` |
+| `rotation_strands_gateway_thread` | `test_reaches_every_thread_of_an_idle_gateway` |
 | `rotation_strands_paused_server` | `test_paused_processes_load_the_secret_after_missing_every_step` |
 | `seals_block_repair` | `MetadataSpace.SealsLeaveRoomForOtherPoolsAndRepairs` |
 | `seals_fill_metadata` | `MetadataSpace.SealsLeaveRoomForReadsAndTheManager` |
 | `second_failed_write_returns` | `VersionMerge.WriteWithoutAQuorumBetweenTwoVoidVersionsSelectsNeither` |
+| `self_revocation_reports_failure` | `test_gateway_revokes_itself_only_if_it_reports_success` |
 | `server_pause_closes_writer` | `PartlyStoredWrite.SucceedsAfterTheSettlementOfAReaderThatReachesEveryMember` |
 | `short_read_outages_lose_drained_data` | `StoreReadErrorTest.OutageOfTheWholeDeviceStopsTheStoreAfterAMinuteAndIsNeverDataLoss` |
 | `sigterm_drops_large_request` | `TransmissionTest.ShutdownCompletesSplitRequest` |
@@ -149,6 +176,7 @@ not enough: some entries name a test of a neighbouring bug, or only the script i
 | `silent_tls_client_closed_in_restart` | `SilentClient.SentWriteIsAbortedOnlyIfAnotherConnectionWaitsForItsBlock` |
 | `slo_ignores_abandoned_requests` | `GatewayReports.AbandonedRequestMissesEachWindowInWhichItWaited` |
 | `slo_ignores_failed_block_status` | `GatewayReports.FailedBlockStatusCountsAsAnError` |
+| `slo_misses_after_gateway_restart` | `test_stopped_gateway_misses_no_window_once_its_volume_is_served_again` |
 | `slow_bad_sector_blocks_drain` | `StoreReadErrorTest.SlowErrorsAreRetriedOnceForAllRequests` |
 | `slow_disk_backlog_fails_requests` | `DiskBacklog.WriteDoesNotTimeOutWhileAcknowledgedOnesComplete` |
 | `slow_gateway_link_closes_connection` | `PartlyStoredWrite.SucceedsAfterTheSettlementOfAReaderThatReachesEveryMember` |
@@ -170,18 +198,27 @@ not enough: some entries name a test of a neighbouring bug, or only the script i
 | `tls12_overwrite_closes_connection` | `RequestQueue.AcquiredRangeHasNoConflictWithEarlierWriters` |
 | `tls12_write_closes_after_outage` | `RequestQueue.RangeIsAcquiredAgainAfterAnOutage` |
 | `tls12_write_closes_beside_disjoint_writer` | `RecentWriters.FindsNoConflictBetweenSeparateRegions` |
+| `tls12_write_exhausts_probes` | `test_largest_write_over_tls_1_2_succeeds_beside_other_clients` |
 | `tls_cold_start` | `TlsTest.KeyLookupDoesNotCountTowardTheHandshakeTimeout` |
 | `tls_disc_write_dropped` | `ClosedConnectionTest.LaterConnectionWithoutAConflictCancelsNoWriteBeforeDisconnectRequest` |
+| `tls_guest_hangs_after_gateway_power_loss` | `test_qemu_with_keepalive_resumes_after_a_power_loss_of_the_gateway` |
 | `tls_limit_counts_unix_connections` | `TlsTest.UnixConnectionsDoNotCountTowardTheLimit` |
+| `tls_reads_wait_behind_takeovers` | `test_reads_do_not_wait_behind_the_takeovers_of_writes_without_a_quorum` |
 | `tls_write_starves_beside_reader` | `ClosedConnectionTest.ReadsWaitWhileTheirRepliesDelayAProof` |
 | `toml_float_changes_rack_name` | `test_config_error_names_its_line` |
+| `toml_integer_changes_rack_name` | `test_unquoted_integer_keeps_its_text_as_a_rack` |
 | `trim_of_unwritten_range` | `DataPath.SmallZeroingOfUnwrittenBlocksStoresNothingAfterOneOfWrittenBlocks` |
 | `trims_run_serially` | `RequestQueue.SmallZeroingsProbeConcurrently` |
 | `two_copies_in_one_rack_after_relabel` | `ChangedRackWithoutSpareRack.PoolRefusesWritesAndIsDegradedUntilARackArrives` |
+| `two_server_pauses_delay_takeover` | `test_two_pauses_of_a_server_do_not_delay_a_takeover` |
 | `unacknowledged_trims_delay_recovery` | `SparseTrim.DelaysNoRepairWhileItIsUnsettled` |
 | `unaligned_overwrite_of_lost_block` | `Corruption.UnalignedWriteReplacesALostBlock` |
 | `unconfirmed_deletion_fails_volume_list` | `UnconfirmedPoolDeletion.LeavesNoVolumesToList` |
+| `unjoined_server_answers_for_cluster` | `test_server_that_has_not_joined_does_not_answer_for_the_cluster` |
+| `unmet_target_refuses_maintenance` | `test_is_admitted_beside_a_target_that_does_not_fit` |
+| `unreadable_superblock_refused` | `test_starts_from_the_other_copy_of_an_unreadable_superblock` |
 | `unsettled_trim_blocks_shard` | `SettlementTest.LongTrimOnOneMemberIsSettledWithoutReadingItsBlocks` |
+| `volume_creation_drops_standby_vote` | `test_volume_creation_keeps_the_vote_of_a_standby_without_metadata_space` |
 | `volume_exceeds_shard_grant` | `FragmentedPool.IsFilledByANewVolumeOnSoldOutServers` |
 | `volume_show_omits_idle_gateway` | `DeleteGuard.NewManagerListsAllAttachmentsOrNone` |
 | `volumes_fill_metadata` | `MetadataSpace.RefusesVolumesThatDoNotFit` |

@@ -82,7 +82,7 @@ else()
   add_planted_bug_test(slow_repairs "unreadable with a majority" pool.destination_votes_at_once)
   add_planted_bug_test(many_gateways "unavailable despite a standby" fence_without_turn)
   add_planted_bug_test(
-    connections "late write of a closed connection"
+    connections "not linearizable"
     nbd.skip_probe nbd.ignore_close nbd.ignore_later_read nbd.ignore_later_write nbd.overtake_closed_connection
     nbd.no_grace_period nbd.endless_grace_period)
   add_planted_bug_test(none "liveness" ignore_black_hole)

@@ -63,6 +63,8 @@ Task<Status> FrontEndClient::wait_for_replies(Duration timeout) {
   while (!requests_.is_empty()) {
     if (!co_await request_finished_.wait_until(deadline)) co_return absl::DeadlineExceededError("a reply is missing");
   }
+  // Requests that end and start at one instant would count as concurrent.
+  co_await sleep_for(context_.simulation, 1us);
   co_return status_.ok() && !connection_->is_open() ? absl::AbortedError("the connection is closed") : status_;
 }
 

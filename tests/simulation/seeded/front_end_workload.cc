@@ -141,6 +141,7 @@ Task<Status> use_healthy_volume(FrontEndClient& client, SimulatedGateway& gatewa
   // TCP may discard the requests of a closed socket.
   if (front_end == FrontEnd::kNbdUnix) client.require_completion();
   co_await client.end_connection(Ending::kDisconnectAndClose);
+  co_await sleep_for(gateway.get_process().get_simulation(), 100ms);
   gateway.get_process().resume();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await client.connect(gateway, front_end, kHealthyTimeout));
   revisit_blocks(client, writes, /*overwrites=*/false);

@@ -4,8 +4,6 @@ import itertools
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.blocks import read_blocks, write_blocks
 from harness.endpoints import add_http_gateway
 from harness.fleet import Fleet

@@ -115,8 +115,8 @@ Task<> Connection::wait_for_earlier_connections(const std::string& export_name, 
     return std::ranges::subrange(first, own_entry);
   };
   const auto must_precede = [](const auto& entry) {
-    return !entry.second->is_serving_ ||
- (entry.second->transmission_->has_orphaned_requests() && !FEDPOOL_PLANTED_BUG("nbd.overtake_closed_connection"));
+    return !entry.second->is_serving_ || (entry.second->transmission_->has_orphaned_requests() &&
+                                          !FEDPOOL_PLANTED_BUG("nbd.overtake_closed_connection"));
   };
   while (std::ranges::any_of(get_earlier_connections(), must_precede)) {
     for (const auto& [name, earlier] : get_earlier_connections()) {

@@ -16,7 +16,9 @@ class PeerProber {
   PeerProber(Scheduler& scheduler, const Stream& stream, std::function<bool()> send_probe, TimePoint open_time);
 
   // Whether the socket was open after the gateway's fence `fence_number`.
-  [[nodiscard]] bool has_proof(uint64_t fence_number) const { return fence_number <= proven_fence_count_ || FEDPOOL_PLANTED_BUG("nbd.skip_probe"); }
+  [[nodiscard]] bool has_proof(uint64_t fence_number) const {
+    return fence_number <= proven_fence_count_ || FEDPOOL_PLANTED_BUG("nbd.skip_probe");
+  }
   // Waits until has_proof(fence_number). `fence_count` is the number of the gateway's latest fence. Fails with
   // kDeadlineExceeded once probing has had no result for `timeout`, with kCancelled after a reset, or with kAborted if
   // the stream can send no further probe.

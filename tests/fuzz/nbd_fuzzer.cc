@@ -2,8 +2,8 @@
 
 #include "fuzz/fuzz_input.h"
 #include "nbd/server.h"
-#include "simulation/runtime/simulation.h"
 #include "simulation/cluster/nbd_messages.h"
+#include "simulation/runtime/simulation.h"
 #include "unit/nbd/memory_catalog.h"
 #include "unit/runtime/stream_recorder.h"
 

@@ -12,8 +12,9 @@ constexpr size_t kMaxEntryCount = 64;
 
 bool RecentWriters::record_write(const RequestOrigin& origin, BlockRange blocks) {
   has_several_origins_ |= !entries_.empty() && entries_.back().origin_id != origin.get_id();
-  const bool has_conflict = std::ranges::any_of(
-      entries_, [&](const Entry& entry) { return entry.origin_id != origin.get_id() && entry.blocks.overlaps(blocks); });
+  const bool has_conflict = std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.origin_id != origin.get_id() && entry.blocks.overlaps(blocks);
+  });
   if (has_conflict) entries_.clear();
   if (entries_.size() < (has_several_origins_ ? kMaxEntryCount : 1)) {
     entries_.push_back({origin.get_id(), blocks});

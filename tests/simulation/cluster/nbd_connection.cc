@@ -21,7 +21,11 @@ Status make_closed_error() { return absl::AbortedError("the gateway has closed t
 class NbdConnection final : public FrontEndConnection {
  public:
   NbdConnection(SimulatedProcess& process, std::unique_ptr<Stream> socket)
-      : process_(process), socket_(*socket), gateway_activity_(watch_peer(*socket)), channel_(process), replied_(process) {
+      : process_(process),
+        socket_(*socket),
+        gateway_activity_(watch_peer(*socket)),
+        channel_(process),
+        replied_(process) {
     channel_.attach_stream(std::move(socket));
   }
 

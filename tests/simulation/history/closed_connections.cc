@@ -37,7 +37,8 @@ bool is_successor(const HistoryOperation& other, const HistoryOperation& write, 
 }
 
 // Returns the times that may separate `write` from its successors, or none if it has no successor to precede.
-std::set<int64_t> list_separation_times(const History& history, const HistoryOperation& write, Connections connections) {
+std::set<int64_t> list_separation_times(const History& history, const HistoryOperation& write,
+                                        Connections connections) {
   if (write.end_time != kNoEndTime) return {};
   int64_t first_start_time = kNoEndTime;
   int64_t first_end_time = kNoEndTime;

@@ -19,6 +19,7 @@ struct ConnectionHistory {
 
 // As check_linearizability(), with those bounds on each indeterminate write whose end_time is kNoEndTime.
 // HistoryOperation::client names the gateway, and HistoryOperation::connection_index refers to `connections`.
-Status check_connection_order(std::span<const HistoryOperation> history, std::span<const ConnectionHistory> connections);
+Status check_connection_order(std::span<const HistoryOperation> history,
+                              std::span<const ConnectionHistory> connections);
 
 }  // namespace fedpool::simulation

@@ -46,7 +46,9 @@ std::string format_access(const BlockAccess& access) {
   const HistoryOperation& operation = *access.operation;
   return fmt::format("\n  [{}, {}] {}{} {} sectors [{}, {}): {}", operation.start_time,
                      operation.end_time == kNoEndTime ? "unbounded" : std::to_string(operation.end_time),
-                     operation.client, operation.connection_index == 0 ? "" : fmt::format(" connection {}", operation.connection_index), operation.get_kind_name(), access.begin, access.end,
+                     operation.client,
+                     operation.connection_index == 0 ? "" : fmt::format(" connection {}", operation.connection_index),
+                     operation.get_kind_name(), access.begin, access.end,
                      fmt::join(access.values.begin() + access.begin, access.values.begin() + access.end, " "));
 }
 

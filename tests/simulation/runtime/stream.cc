@@ -77,7 +77,8 @@ class Pipe {
   [[nodiscard]] const std::optional<Status>& get_close_status() const { return close_status_; }
 
   [[nodiscard]] std::optional<DeliveryProgress> get_progress() const {
-    return is_tcp_ ? std::optional<DeliveryProgress>({sent_bytes_, delivered_bytes_, reverse_.is_reset_}) : std::nullopt;
+    return is_tcp_ ? std::optional<DeliveryProgress>({sent_bytes_, delivered_bytes_, reverse_.is_reset_})
+                   : std::nullopt;
   }
 
   std::shared_ptr<const PeerActivity> watch_source() { return source_activity_ = std::make_shared<PeerActivity>(); }
@@ -174,7 +175,7 @@ class Pipe {
   SegmentSize segment_size_;
   bool is_tcp_;
   std::shared_ptr<PeerActivity> source_activity_;  // Null unless it is watched.
-  std::list<Segment> departing_;  // Queued on the link of the source.
+  std::list<Segment> departing_;                   // Queued on the link of the source.
   std::list<Segment> in_flight_;
   std::list<Segment> received_;
   size_t unread_bytes_ = 0;
@@ -192,7 +193,8 @@ class Pipe {
 
 struct Connection {
   Connection(SimulatedProcess& client, SimulatedProcess& server, SegmentSize segment_size, bool is_tcp)
-      : to_server(client, server, to_client, segment_size, is_tcp), to_client(server, client, to_server, segment_size, is_tcp) {}
+      : to_server(client, server, to_client, segment_size, is_tcp),
+        to_client(server, client, to_server, segment_size, is_tcp) {}
 
   Pipe to_server;
   Pipe to_client;
@@ -228,7 +230,8 @@ class SimulatedStream final : public Stream, public ProcessResource {
 
   void write_copy(ByteSpan data) override {
     if (!is_open_ || !is_sending_ || data.empty()) return;
-    if (PeerActivity* activity = outgoing_.get_source_activity()) activity->write_times.push_back(simulation_.get_time());
+    if (PeerActivity* activity = outgoing_.get_source_activity())
+      activity->write_times.push_back(simulation_.get_time());
     output_.append(to_text(data));
     flush_timer_.post();
   }
@@ -246,7 +249,8 @@ class SimulatedStream final : public Stream, public ProcessResource {
       close_socket(make_reset_error());
     } else {
       outgoing_.stop_retransmission();
-      simulation_.schedule_callback(kKeepAliveTimeout, [connection = connection_, &pipe = outgoing_] { pipe.fail_reader(); });
+      simulation_.schedule_callback(kKeepAliveTimeout,
+                                    [connection = connection_, &pipe = outgoing_] { pipe.fail_reader(); });
       close_socket(std::nullopt);
     }
   }
@@ -318,13 +322,16 @@ class SimulatedStream final : public Stream, public ProcessResource {
 
 }  // namespace
 
-std::shared_ptr<const PeerActivity> watch_peer(Stream& stream) { return dynamic_cast<SimulatedStream&>(stream).watch_peer(); }
+std::shared_ptr<const PeerActivity> watch_peer(Stream& stream) {
+  return dynamic_cast<SimulatedStream&>(stream).watch_peer();
+}
 
 void shut_down_sending(Stream& stream) { dynamic_cast<SimulatedStream&>(stream).shut_down_sending(); }
 
 StreamPair make_stream_pair(SimulatedProcess& client, SimulatedProcess& server, const Address& server_address,
                             SegmentSize segment_size) {
-  const auto connection = std::make_shared<Connection>(client, server, segment_size, !server_address.starts_with("unix:"));
+  const auto connection =
+      std::make_shared<Connection>(client, server, segment_size, !server_address.starts_with("unix:"));
   auto& [to_server, to_client] = *connection;
   const Address client_address =
       fmt::format("{}:{}", client.get_name(), client.get_simulation().get_network().allocate_port());

@@ -85,7 +85,8 @@ TimePoint find_expiry_time(const ConnectionRecord& closed, const std::deque<Conn
   if (!closed.has_disconnect_request || closed.close_time == TimePoint::max()) return closed.close_time;
   std::set<TimePoint> reply_times;
   for (const ConnectionRecord& other : connections) {
-    if (other.gateway_name == closed.gateway_name && other.has_disconnect_request && other.open_time <= closed.close_time) {
+    if (other.gateway_name == closed.gateway_name && other.has_disconnect_request &&
+        other.open_time <= closed.close_time) {
       reply_times.insert(other.gateway_activity->write_times.begin(), other.gateway_activity->write_times.end());
     }
   }
@@ -292,8 +293,9 @@ void CheckedVolume::record_operation(HistoryOperation operation, bool has_ended)
   const uint64_t first_block = operation.first_sector / kSectorsPerBlock;
   const client::ShardRange location = map_block(first_block);
   log_debug("{} {} {}: connection={} start_time={} first_block={} (shard {} block {}) sector_count={} first_value={}",
-            operation.client, context_.pools.at(pool_id_).name, operation.get_kind_name(), operation.connection_index, operation.start_time,
-            first_block, location.shard_index, location.blocks.begin, operation.values.size(), operation.values[0]);
+            operation.client, context_.pools.at(pool_id_).name, operation.get_kind_name(), operation.connection_index,
+            operation.start_time, first_block, location.shard_index, location.blocks.begin, operation.values.size(),
+            operation.values[0]);
   history_.push_back(std::move(operation));
 }
 

@@ -42,7 +42,8 @@ class FaultInjector {
       co_return co_await run_schedule(draw_kinds({kOneServer, kGateway, kOperator}), interval / 2);
     const FaultScope widest_scope = scenario_.is_single_failure() ? kOneServer : kManyServers;
     tasks_.spawn(run_schedule(draw_kinds({kOneServer, widest_scope}), interval));
-    if (random_.draw_bool(0.7) || scenario_.has_front_ends) tasks_.spawn(run_schedule(draw_kinds({kGateway}), interval));
+    if (random_.draw_bool(0.7) || scenario_.has_front_ends)
+      tasks_.spawn(run_schedule(draw_kinds({kGateway}), interval));
     if (random_.draw_bool(0.7)) tasks_.spawn(run_schedule(draw_kinds({kOperator}), 3 * interval));
     while (!tasks_.is_empty()) co_await sleep_for(simulation_, kPollInterval);
   }

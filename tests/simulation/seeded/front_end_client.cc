@@ -39,7 +39,8 @@ Task<Status> FrontEndClient::connect(SimulatedGateway& gateway, FrontEnd front_e
                                      .gateway_activity = connection_->get_gateway_activity()});
   status_ = absl::OkStatus();
   log_info("{} has opened connection {} to {} at time {} in {}", process_.get_name(), record_->index,
-           gateway.get_address(front_end), open_time.time_since_epoch().count(), context_.pools.at(volume_.get_pool_id()).name);
+           gateway.get_address(front_end), open_time.time_since_epoch().count(),
+           context_.pools.at(volume_.get_pool_id()).name);
   co_return absl::OkStatus();
 }
 
@@ -48,8 +49,8 @@ void FrontEndClient::start_request(TenantRequest request) {
 }
 
 Task<> FrontEndClient::run_request(TenantRequest request) {
-  const auto position = request.is_write() ? unanswered_writes_.insert(unanswered_writes_.end(), request)
-                                           : unanswered_writes_.end();
+  const auto position =
+      request.is_write() ? unanswered_writes_.insert(unanswered_writes_.end(), request) : unanswered_writes_.end();
   const Status status = co_await volume_.run_request(*connection_, *record_, request);
   if (request.is_write() && !absl::IsAborted(status)) unanswered_writes_.erase(position);
   if (status.ok()) FEDPOOL_COVER("front_end.answered_request");

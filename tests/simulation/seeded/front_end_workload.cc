@@ -51,7 +51,9 @@ void revisit_blocks(FrontEndClient& client, Requests writes, bool overwrites) {
 void start_obstacles(const Fault& fault, const SimulatedProcess& client, TaskScope& obstacles) {
   RunContext& context = fault.context;
   SimulatedProcess& gateway = fault.gateway.get_process();
-  const auto draw_start = [&context] { return sleep_for(context.simulation, draw_log_uniform(context.random, 1us, 3ms)); };
+  const auto draw_start = [&context] {
+    return sleep_for(context.simulation, draw_log_uniform(context.random, 1us, 3ms));
+  };
   const auto draw_end = [&context, duration = fault.duration] {
     return sleep_for(context.simulation, duration * draw_value(context.random, {1, 2, 4, 4}) / 4);
   };
@@ -130,7 +132,8 @@ Task<> shut_down_gateway(Fault fault) {
   restart_gateway(gateway);
 }
 
-Task<Status> use_healthy_volume(FrontEndClient& client, SimulatedGateway& gateway, FrontEnd front_end, BlockRange blocks) {
+Task<Status> use_healthy_volume(FrontEndClient& client, SimulatedGateway& gateway, FrontEnd front_end,
+                                BlockRange blocks) {
   const Requests writes = {TenantRequest::cover_blocks(Type::kWrite, blocks)};
   FEDPOOL_CO_RETURN_IF_ERROR(co_await client.connect(gateway, front_end, kHealthyTimeout));
   revisit_blocks(client, writes, /*overwrites=*/true);

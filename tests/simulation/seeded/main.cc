@@ -98,7 +98,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--replay", replay_seed, "Run one seed in this process; FEDPOOL_LOG=debug or info prints its log");
   using enum simulation::Focus;
   const std::map<std::string, simulation::Focus> focus_by_name{{"none", kNone},
-{"connections", kConnections},
+                                                               {"connections", kConnections},
                                                                {"small_groups", kSmallGroups},
                                                                {"small_metadata", kSmallMetadata},
                                                                {"contention", kContention},

@@ -4,9 +4,9 @@
 
 #include "nbd/server.h"
 #include "runtime/tls_stream.h"
+#include "simulation/cluster/nbd_messages.h"
 #include "simulation/runtime/simulation.h"
 #include "simulation/runtime/status_matchers.h"
-#include "simulation/cluster/nbd_messages.h"
 #include "unit/nbd/memory_catalog.h"
 #include "unit/runtime/stream_recorder.h"
 

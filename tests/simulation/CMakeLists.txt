@@ -51,9 +51,7 @@ endfunction()
 if(FEDPOOL_SANITIZERS)
   add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 200)
 else()
-  # Seed 27 lowers the copies to two while the standbys catch up, and then loses one of the two remaining replicas.
-  add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 2000 --expected-failure 27
-                                          "unreadable with a majority")
+  add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 2000)
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks

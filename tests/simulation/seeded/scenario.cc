@@ -177,6 +177,14 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.prefill_request_blocks = 1;
       scenario.focused_faults = {"long_tail", "empty_disk", "old_disk", "shard_quorum_shift", "pause", "drain"};
       break;
+    case Focus::kFullDisks:
+      scenario.has_sold_out_undo_space = true;
+      scenario.prefill_request_blocks = 16;
+      for (PoolOptions& pool : scenario.pools) pool.volume_bytes = pool.capacity_bytes;
+      if (random.draw_bool(0.5)) break;
+      scenario.focused_faults = {"hidden_unacknowledged_writes", "shard_quorum_shift", "rack_isolation", "long_tail",
+                                 "gateway_crash_while_writing"};
+      break;
     case Focus::kSmallGroups:
       cluster.rack_count = 3;
       cluster.servers_per_rack = cluster.gateway_count = 1;
@@ -229,6 +237,17 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       cluster.gateway_count = std::max<size_t>(cluster.gateway_count, 2);
       scenario.mean_fault_interval = scenario.fault_phase_duration / 30;
       scenario.focused_faults = {"client_failover", "gateway_shutdown", "slow_disk", "stalled_disk", "pause", "resets"};
+      break;
+    case Focus::kRestoredHosts:
+      scenario.bare_majority_host_probability = 0.4;
+      scenario.focused_faults = {"bad_system_disk"};
+      [[fallthrough]];
+    case Focus::kOldDisks:
+      limit_copy_counts(scenario, 3, 5);
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.mean_fault_interval = 8s;
+      scenario.fault_phase_duration = 30s;
+      scenario.focused_faults.insert({"bare_majority_rollback", "gateway_crash", "scratch_pools"});
       break;
     case Focus::kLargeFleet:
       scenario.is_large_fleet = true;

@@ -40,7 +40,10 @@ enum class Focus {
   kLostBlocks,      // The only intact copy of a block is silent, or no copy is intact.
   kLateVolumes,     // A volume is created while voters are silent, just before most racks are destroyed.
   kConnections,     // Clients of the front ends that close with writes in flight, and connect again.
+  kOldDisks,        // Old disks, just after reads from a majority without a write quorum.
+  kRestoredHosts,   // The same with whole hosts and failed host records. Some seeds show a known issue.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
+  kFullDisks,       // Full volumes with only the undo space of sold-out servers, and gateways that crash.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.
@@ -89,10 +92,14 @@ struct Scenario {
   bool loses_block = false;
   // Of a voter returning with an old disk after its fellow voters have been replaced.
   double former_voter_probability = 0.02;
+  // Of the fault bare_majority_rollback restoring a whole host.
+  double bare_majority_host_probability = 0;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
   bool is_large_fleet = false;
   // Whether clients also connect to the front ends of the gateways.
   bool has_front_ends = false;
+  // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
+  bool has_sold_out_undo_space = false;
   // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.
   bool trusts_host_records = false;
   uint64_t min_device_bytes = 0;

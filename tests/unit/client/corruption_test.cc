@@ -105,6 +105,7 @@ TEST_F(Corruption, MoveEndsAlthoughEveryCopyOfABlockIsCorrupt) {
 TEST_F(Corruption, RepairCopiesTheOtherBlocksWhileAnUnsettledBlockWaitsForAReplica) {
   Gateway& gateway = fill_shard(2);
   ASSERT_OK(write_blocks(gateway, kCorruptBlock, 3));
+  gateway.process.pause();  // Before it sends its watermark.
   simulation.advance_time(5s);
   servers[1].process.pause();
   corrupt_blocks(0, 3);
@@ -114,6 +115,7 @@ TEST_F(Corruption, RepairCopiesTheOtherBlocksWhileAnUnsettledBlockWaitsForARepli
   servers[1].process.resume();
   converge_shard();
   stop_server(1);
+  gateway.process.resume();
   EXPECT_EQ(read_block(gateway, kCorruptBlock), 3);
 }
 
@@ -241,6 +243,17 @@ TEST_F(Corruption, ReadCombinesReplicasThatEachHaveAnotherCorruptBlock) {
   const Result<Buffer> data = simulation.run_task(gateway.volume.read(0, bytes.size()));
   ASSERT_OK(data);
   EXPECT_TRUE(std::ranges::equal(*data, bytes));
+}
+
+// A corrupt copy may become readable again, and a lost block marker cannot.
+TEST_F(Corruption, PeerWithALostBlockMarkerIsNotRetainedAsASource) {
+  fill_shard(1);
+  corrupt_blocks(0, 2);
+  move_shard({1});
+  move_shard({1, 2});
+  simulation.advance_time(1min);
+  EXPECT_THAT(servers[2].get_status().searched_grant_ids, testing::Contains(servers[1].grant_id));
+  EXPECT_THAT(servers[2].get_status().retained_grant_ids, testing::IsEmpty());
 }
 
 TEST_F(Corruption, UnalignedWriteReplacesALostBlock) {

@@ -57,7 +57,8 @@ class SettlementTest : public ShardFixture {
     Gateway& writer = fill_shard(copies, copies == 2 ? 1 : 0);
     cut_links(writer, {2});
     start_write(writer, kDeferredBlock, 2);
-    simulation.advance_time(1s);
+    // An acknowledged write must stay above the watermark.
+    std::ignore = simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 1s, 1ms);
     if (copies == 2) {
       ASSERT_EQ(writer.started_write_status, absl::OkStatus());
     } else {
@@ -157,7 +158,7 @@ TEST_F(SettlementTest, AcknowledgedWriteAboveARefusedOneStaysReadableOnAFullStan
   });
   simulation.advance_time(1s);
   ASSERT_OK(write_blocks(gateway, kProbeBlock, 3));
-  servers[2].instance->host->set_standby_capacity(0);
+  limit_standby_space(2, 0);
   ASSERT_TRUE(simulation.wait_until([&] { return gateway.started_write_status.has_value(); }, 30s));
   EXPECT_EQ(read_block(gateway, kProbeBlock), 3);
 }
@@ -258,7 +259,7 @@ TEST_F(SettlementTest, FullStandbyAcceptsTheRewriteOfTheLastWrite) {
   stop_server(0);
   ASSERT_OK(write_blocks(writer, kDeferredBlock, 2));
   writer.process.crash(simulation::CrashKind::kKill);
-  servers[2].instance->host->set_standby_capacity(0);
+  limit_standby_space(2, 0);
   EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
 }
 

@@ -7,9 +7,8 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # Each integration test runs a cluster of its own.
 PYTEST_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 5 + 2 )))
-REPRODUCTION_WORKER_COUNT := $(shell echo $$(( $(CORE_COUNT) / 3 + 1 )))
 
-.PHONY: bench-scale bench-size build build-test build-releases test test-slow test-reproductions test-known-issues simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
+.PHONY: bench-scale bench-size build build-test build-releases test test-slow simulate simulate-sanitized test-guest test-guarantees guest-packages lint demo bench package clean
 
 build:
 	@scripts/install_packages.sh build
@@ -32,11 +31,6 @@ test: build-releases
 # Run it before each release, on an idle machine: some of these tests measure latencies.
 test-slow: build-releases
 	$(PYTHON) -m pytest --quiet -m slow --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadgroup
-
-test-reproductions: MARKER = reproduction
-test-known-issues: MARKER = 'open_bug or ci_script'
-test-reproductions test-known-issues: build-releases
-	$(PYTHON) -m pytest --quiet -m $(MARKER) --numprocesses=$(REPRODUCTION_WORKER_COUNT) --dist=loadgroup tests/reproductions
 
 simulate: build-test
 	build/test/fedpool_simulate --first-seed $(FIRST_SEED) --seed-count $(SEED_COUNT)

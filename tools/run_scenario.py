@@ -15,10 +15,11 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
-from harness.cli import Cli, JsonObject
+from harness.cli import JsonObject
+from harness.fleet import Fleet
 from harness.network import enter_network_namespace
 from harness.ports import reserve_ports
-from scenario.fleet import Fleet
+from scenario.deployment import Deployment
 from scenario.hosts import HostGroup
 from scenario.partitions import install_partition_rules
 from scenario.runner import ScenarioRun, validate_event
@@ -89,20 +90,18 @@ def run_scenario(arguments: argparse.Namespace, scenario: Scenario) -> JsonObjec
     if scenario.has_action("partition"):
         enter_network_namespace()
         install_partition_rules()
-    if not arguments.secret_file:
-        Cli(arguments.binary).run("secret", "create", directory / "secret")
+    if arguments.secret_file:
+        (directory / "secret").symlink_to(arguments.secret_file.resolve())
     with ExitStack() as cleanup:
         cleanup.callback(shutil.rmtree, directory / "data", ignore_errors=True)
         base_port = arguments.base_port or cleanup.enter_context(
             reserve_ports(scenario.max_server_count + SPARE_PORT_COUNT)
         )
         hosts = HostGroup(arguments.hosts, arguments.host_index, base_port)
-        fleet = Fleet(
-            scenario, hosts, arguments.binary, arguments.secret_file or directory / "secret", directory, base_port + 1
-        )
+        fleet = Fleet(arguments.binary, cleanup, directory=directory)
         if arguments.encrypt_links:
             fleet.cli.environment["FEDPOOL_ENCRYPT_LOCAL_LINKS"] = "true"
-        report = ScenarioRun(scenario, hosts, fleet).run()
+        report = ScenarioRun(scenario, hosts, Deployment(scenario, hosts, fleet, base_port + 1)).run()
     if report:
         (directory / "report.json").write_text(json.dumps(report))
     return report

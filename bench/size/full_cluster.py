@@ -1,6 +1,5 @@
 """Four servers that are 75% full of fully fragmented data, with a tenant and a bystander."""
 
-import signal
 import subprocess
 import time
 from collections.abc import Iterator, Mapping
@@ -9,8 +8,9 @@ from contextlib import contextmanager
 import nbd
 
 from harness.cli import JsonObject
+from harness.fleet import Flags
 from harness.waiting import wait_until
-from size.fleet import NVME_FLAGS, Fleet, run_fleet
+from size.fleet import NVME_FLAGS, START_TIMEOUT_S, MeasuredFleet, run_fleet
 from size.suite import BLOCK_BYTES, KIB, MIB, Options
 from size.tenant import P99_MS, Tenant
 
@@ -29,7 +29,7 @@ BYSTANDER_REQUEST_RATE = 300
 class FullCluster:
     """Each pool has the single volume "disk". The pool "bystander" is nearly empty, and has a gateway of its own."""
 
-    def __init__(self, options: Options, fleet: Fleet) -> None:
+    def __init__(self, options: Options, fleet: MeasuredFleet) -> None:
         self.options = options
         self.fleet = fleet
         self.cli = fleet.cli
@@ -70,7 +70,7 @@ class FullCluster:
         if self.options.uses_real_data:
             return  # So little data has few index pages, or none.
         wait_until(
-            lambda: all("finished preloading" in self.fleet.read_log(name) for name in self.fleet.server_names),
+            lambda: all("finished preloading" in self.fleet.read_log(name) for name in self.fleet.list_server_names()),
             "the servers to load their indexes",
             timeout_s=300,
         )
@@ -108,10 +108,10 @@ class FullCluster:
         connection.shutdown()
 
     def inflate_stores(self, extent_blocks: int) -> None:
-        names = self.fleet.server_names
-        self.fleet.stop_processes("gateway", signal_number=signal.SIGTERM)
+        names = self.fleet.list_server_names()
+        self.fleet.stop_processes("gateway")
         time.sleep(0.5)
-        self.fleet.stop_processes(*names)
+        self.fleet.kill_processes(*names)
         program = self.options.binary.with_name("store_inflater")
         arguments = [str(self.shard_bytes // BLOCK_BYTES), str(extent_blocks)]
         inflaters = [
@@ -120,8 +120,8 @@ class FullCluster:
         ]
         if any(exit_codes := [inflater.wait() for inflater in inflaters]):
             raise RuntimeError(f"store_inflater failed: exit_codes={exit_codes}")
-        self.fleet.start_servers()
-        self.fleet.start_gateway()
+        self.fleet.start_processes(*names, timeout_s=START_TIMEOUT_S)
+        self.fleet.start_processes("gateway")
 
     def check_stored_bytes(self, shard_count: int) -> None:
         expected_bytes = 3 * shard_count * self.shard_bytes
@@ -137,11 +137,11 @@ class FullCluster:
 def run_full_cluster(
     options: Options,
     shard_counts: Mapping[str, int] = SHARD_COUNTS,
-    device_flags: tuple[str, ...] = NVME_FLAGS,
+    device_flags: Flags = NVME_FLAGS,
     extent_blocks: int = 1,
 ) -> Iterator[FullCluster]:
-    capacity_flag = f"--capacity={int(options.stored_bytes / FILL_FRACTION)}"
-    with run_fleet(options, SERVER_COUNT, SERVER_COUNT, capacity_flag, *device_flags) as fleet:
+    server_flags = device_flags | {"capacity": int(options.stored_bytes / FILL_FRACTION)}
+    with run_fleet(options, SERVER_COUNT, SERVER_COUNT, server_flags) as fleet:
         cluster = FullCluster(options, fleet)
         for name, shard_count in shard_counts.items():
             cluster.create_volume(name, shard_count * cluster.shard_bytes, shard_count * IOPS_PER_SHARD)
@@ -154,7 +154,7 @@ def run_full_cluster(
             cluster.inflate_stores(extent_blocks)
         cluster.check_stored_bytes(sum(shard_counts.values()))
         cluster.wait_for_redundancy()
-        fleet.start_gateway("bystander-gateway")
+        fleet.add_gateway("bystander-gateway")
         with cluster.run_loads():  # The first requests attach the volumes.
             time.sleep(1)
         yield cluster

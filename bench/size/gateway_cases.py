@@ -10,7 +10,7 @@ from functools import partial
 
 import nbd
 
-from size.fleet import NVME_FLAGS, Fleet, run_fleet
+from size.fleet import NVME_FLAGS, MeasuredFleet, run_fleet
 from size.suite import KIB, MIB, Figure, Options, Suite
 from size.tenant import P99_MS, Tenant
 
@@ -21,7 +21,7 @@ REQUEST_RATE = 500
 
 @dataclass(frozen=True)
 class SharedGateway:
-    fleet: Fleet
+    fleet: MeasuredFleet
     # In pools of their own, on the shared gateway and on another one.
     bystander: Tenant
     remote_bystander: Tenant
@@ -29,8 +29,8 @@ class SharedGateway:
 
 @contextmanager
 def run_shared_gateway(options: Options) -> Iterator[SharedGateway]:
-    with run_fleet(options, 6, 6, "--capacity=200GB", *NVME_FLAGS) as fleet:
-        fleet.start_gateway("shared", "--threads=2")
+    with run_fleet(options, 6, 6, NVME_FLAGS | {"capacity": "200GB"}) as fleet:
+        fleet.add_gateway("shared", threads=2)
         for name in [*BULK_POOL_NAMES, "bystander", "remote"]:
             fleet.cli.run("pool", "create", name, "--capacity=16GiB", "--iops=6000", f"--p99={P99_MS}ms")
             fleet.cli.run("volume", "create", f"{name}/disk", "--size=15GiB")

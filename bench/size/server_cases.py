@@ -8,6 +8,7 @@ from pathlib import Path
 import nbd
 
 from harness.waiting import wait_until
+from size.fleet import START_TIMEOUT_S
 from size.full_cluster import BYSTANDER_REQUEST_RATE, TENANT_REQUEST_RATE, FullCluster, run_full_cluster
 from size.suite import GIB, MIB, Figure, Suite
 from size.tenant import P99_MS
@@ -33,8 +34,8 @@ def measure_steady_load(cluster: FullCluster) -> list[Figure]:
 
 def measure_gateway_restart(cluster: FullCluster) -> list[Figure]:
     with cluster.bystander.run_load(BYSTANDER_REQUEST_RATE):
-        cluster.fleet.stop_processes("gateway")
-        cluster.fleet.start_gateway()
+        cluster.fleet.kill_processes("gateway")
+        cluster.fleet.start_processes("gateway")
         with cluster.tenant.run_load(TENANT_REQUEST_RATE):
             time.sleep(2)
     return [
@@ -45,7 +46,7 @@ def measure_gateway_restart(cluster: FullCluster) -> list[Figure]:
 
 def measure_takeover(cluster: FullCluster) -> list[Figure]:
     """A second gateway reads from every shard, and the tenant's gateway takes each back."""
-    cluster.fleet.start_gateway("second-gateway")
+    cluster.fleet.add_gateway("second-gateway")
     connection = nbd.NBD()
     connection.connect_uri(cluster.fleet.get_uri("main/disk", "second-gateway"))
     latencies_ms = []
@@ -55,12 +56,13 @@ def measure_takeover(cluster: FullCluster) -> list[Figure]:
             connection.pread(4096, offset)
             latencies_ms.append(1e3 * (time.monotonic() - start_time))
         time.sleep(1)
-    cluster.fleet.stop_processes("second-gateway")
+    cluster.fleet.kill_processes("second-gateway")
     return [Figure("longest_request_ms", max(*latencies_ms, cluster.tenant.longest_request_ms), MAX_FENCED_REQUEST_MS)]
 
 
 def measure_pause(cluster: FullCluster) -> list[Figure]:
-    process = cluster.fleet.processes["server-1"]
+    process = cluster.fleet.nodes["server-1"].process
+    assert process
     with cluster.run_loads():
         process.send_signal(signal.SIGSTOP)
         time.sleep(PAUSE_S)
@@ -78,7 +80,7 @@ def measure_pause(cluster: FullCluster) -> list[Figure]:
 
 def measure_memory(cluster: FullCluster) -> list[Figure]:
     cluster.wait_for_loaded_indexes()
-    memory_bytes = max(map(cluster.fleet.read_peak_memory_bytes, cluster.fleet.server_names))
+    memory_bytes = max(map(cluster.fleet.read_peak_memory_bytes, cluster.fleet.list_server_names()))
     return [Figure("server_memory_mib", memory_bytes / MIB, MAX_MEMORY_MIB)]
 
 
@@ -87,19 +89,19 @@ def measure_catch_up(cluster: FullCluster) -> list[Figure]:
     fleet = cluster.fleet
 
     def measure_cpu_seconds() -> float:
-        start_seconds = fleet.read_cpu_seconds(*fleet.server_names)
-        fleet.processes["server-1"].send_signal(signal.SIGCONT)
+        start_seconds = fleet.read_cpu_seconds(*fleet.list_server_names())
+        fleet.send_signal(signal.SIGCONT, "server-1")
         time.sleep(CATCH_UP_S)
-        return fleet.read_cpu_seconds(*fleet.server_names) - start_seconds
+        return fleet.read_cpu_seconds(*fleet.list_server_names()) - start_seconds
 
     cluster.wait_for_idle_servers()
     idle_seconds = measure_cpu_seconds()
-    fleet.processes["server-1"].send_signal(signal.SIGSTOP)
+    fleet.send_signal(signal.SIGSTOP, "server-1")
     with cluster.tenant.run_load(MISSED_WRITE_RATE, read_percent=0):
         time.sleep(3)
     catch_up_seconds = measure_cpu_seconds()
     cluster.wait_for_redundancy()
-    missed_count = cluster.tenant.request_count * 3 / len(fleet.server_names)
+    missed_count = cluster.tenant.request_count * 3 / len(fleet.list_server_names())
     return [Figure("cpu_us_per_missed_write", 1e6 * (catch_up_seconds - idle_seconds) / missed_count, 50)]
 
 
@@ -108,12 +110,11 @@ def measure_long_outage(cluster: FullCluster) -> list[Figure]:
     fleet, name = cluster.fleet, "server-2"
     move_count = cluster.count_started_moves()
     cluster.cli.run("server", "maintenance", name, "--duration=15min")
-    fleet.stop_processes(name, signal_number=signal.SIGTERM)
+    fleet.stop_processes(name)
     cluster.write_random_blocks("main/disk", f"--number_ios={LONG_OUTAGE_S * TENANT_REQUEST_RATE // 2}")
     with cluster.run_loads():
         start_time = time.monotonic()
-        fleet.start_server(name)
-        fleet.wait_for_server(name)
+        fleet.start_processes(name, timeout_s=START_TIMEOUT_S)
         cluster.wait_for_redundancy()
         duration_s = time.monotonic() - start_time
         time.sleep(max(0, 9 - duration_s))  # Completes one window.
@@ -128,7 +129,7 @@ def measure_long_outage(cluster: FullCluster) -> list[Figure]:
 
 def measure_scrub(cluster: FullCluster) -> list[Figure]:
     """Extrapolate from what an idle server reads in a few seconds."""
-    path = Path(f"/proc/{cluster.fleet.processes['server-0'].pid}/io")
+    path = Path(f"/proc/{cluster.fleet.nodes['server-0'].process_id}/io")
 
     def measure_read_rate(duration_s: float) -> float:
         start_bytes = int(path.read_text().split()[1])
@@ -150,11 +151,10 @@ def measure_rolling_restart(cluster: FullCluster) -> list[Figure]:
     move_count = cluster.count_started_moves()
     start_durations_s = []
     with cluster.run_loads():
-        for name in cluster.fleet.server_names:
-            cluster.fleet.stop_processes(name, signal_number=signal.SIGTERM)
+        for name in cluster.fleet.list_server_names():
+            cluster.fleet.stop_processes(name)
             start_time = time.monotonic()
-            cluster.fleet.start_server(name)
-            cluster.fleet.wait_for_server(name)
+            cluster.fleet.start_processes(name, timeout_s=START_TIMEOUT_S)
             start_durations_s.append(time.monotonic() - start_time)
             time.sleep(2)  # The maximum age of a listed status.
             cluster.wait_for_redundancy()
@@ -167,14 +167,14 @@ def measure_rolling_restart(cluster: FullCluster) -> list[Figure]:
 
 def measure_memory_limit(cluster: FullCluster) -> list[Figure]:
     fleet = cluster.fleet
-    for name in fleet.server_names:
-        fleet.stop_processes(name, signal_number=signal.SIGTERM)
-        fleet.start_server(name, f"--memory-limit={MEMORY_LIMIT_MIB}MiB")
-        fleet.wait_for_server(name)
+    for name in fleet.list_server_names():
+        fleet.stop_processes(name)
+        fleet.nodes[name].flags["memory_limit"] = f"{MEMORY_LIMIT_MIB}MiB"
+        fleet.start_processes(name, timeout_s=START_TIMEOUT_S)
         cluster.wait_for_redundancy()
     cluster.wait_for_loaded_indexes()
     figures = measure_steady_load(cluster)
-    memory_bytes = max(map(fleet.read_peak_memory_bytes, fleet.server_names))
+    memory_bytes = max(map(fleet.read_peak_memory_bytes, fleet.list_server_names()))
     return [*figures, Figure("server_memory_mib", memory_bytes / MIB, MEMORY_LIMIT_MIB)]
 
 

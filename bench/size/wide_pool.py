@@ -3,12 +3,12 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from size.fleet import Fleet, run_fleet
+from size.fleet import MeasuredFleet, run_fleet
 from size.suite import GB, Options
 from size.tenant import P99_MS, Tenant
 
 SERVER_BYTES = 1500 * GB
-SERVER_FLAGS = (f"--capacity={SERVER_BYTES}B", "--iops=1000000", "--bandwidth=16GiB/s", "--latency=100us")
+SERVER_FLAGS = {"capacity": f"{SERVER_BYTES}B", "iops": 1000000, "bandwidth": "16GiB/s", "latency": "100us"}
 RACK_COUNT = 6
 POOL_NAME = "wide"
 REQUEST_RATE = 1000
@@ -17,7 +17,7 @@ REQUEST_RATE = 1000
 class WidePool:
     """`tenant` uses the first volume."""
 
-    def __init__(self, fleet: Fleet, options: Options) -> None:
+    def __init__(self, fleet: MeasuredFleet, options: Options) -> None:
         scale = options.stored_bytes / SERVER_BYTES
         capacity_bytes = int(40_000 * GB * scale)
         self.fleet = fleet
@@ -38,11 +38,11 @@ class WidePool:
         return str(self.fleet.cli.run_json("pool", "show", POOL_NAME)["manager"])
 
     def list_rack_servers(self, rack_index: int) -> list[str]:
-        return self.fleet.server_names[rack_index % RACK_COUNT :: RACK_COUNT]
+        return self.fleet.list_server_names()[rack_index % RACK_COUNT :: RACK_COUNT]
 
 
 @contextmanager
 def run_wide_pool(options: Options) -> Iterator[WidePool]:
     server_count = max(2 * RACK_COUNT, 120 * options.stored_bytes // SERVER_BYTES)
-    with run_fleet(options, server_count, RACK_COUNT, *SERVER_FLAGS) as fleet:
+    with run_fleet(options, server_count, RACK_COUNT, SERVER_FLAGS) as fleet:
         yield WidePool(fleet, options)

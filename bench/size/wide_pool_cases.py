@@ -63,14 +63,14 @@ def make_attach_case(gateway_count: int) -> Callable[[WidePool], list[Figure]]:
         pool.create_volumes(pool.max_volume_count)
         gateways = ["gateway", *(f"gateway-{index}" for index in range(1, gateway_count))]
         for name in gateways[1:]:
-            fleet.start_gateway(name, "--threads=1")
+            fleet.add_gateway(name, threads=1)
         uris = [fleet.get_uri(name, gateways[index % gateway_count]) for index, name in enumerate(pool.export_names)]
         with pool.tenant.run_load(REQUEST_RATE):
             start_time = time.monotonic()
             connect_all(2 * uris)
             duration_s = time.monotonic() - start_time
             time.sleep(max(0, 10 - duration_s))  # Completes one window.
-        fleet.stop_processes(*gateways[1:])
+        fleet.kill_processes(*gateways[1:])
         return [
             Figure("duration_s", duration_s, 5),
             Figure("missed_window_count", pool.tenant.missed_window_count, 0),
@@ -83,12 +83,12 @@ def make_attach_case(gateway_count: int) -> Callable[[WidePool], list[Figure]]:
 
 def measure_silent_rack(pool: WidePool, warm_up_s: float = 2) -> list[Figure]:
     """The rack includes the manager, and stays silent until the repairs have started."""
-    names = pool.list_rack_servers(pool.fleet.server_names.index(pool.get_manager_name()))
+    names = pool.list_rack_servers(pool.fleet.list_server_names().index(pool.get_manager_name()))
     with pool.tenant.run_load(REQUEST_RATE):
         time.sleep(warm_up_s)
         for signal_number, duration_s in ((signal.SIGSTOP, 15), (signal.SIGCONT, 5)):
             for name in names:
-                pool.fleet.processes[name].send_signal(signal_number)
+                pool.fleet.send_signal(signal_number, name)
             time.sleep(duration_s)
     return [Figure("longest_request_ms", pool.tenant.longest_request_ms, 100), Figure("p99_ms", pool.tenant.p99_ms)]
 
@@ -96,14 +96,14 @@ def measure_silent_rack(pool: WidePool, warm_up_s: float = 2) -> list[Figure]:
 def measure_rack_removal(pool: WidePool) -> list[Figure]:
     """Kill and remove a rack without the manager, and wait until every shard has its copies again."""
     fleet, manager = pool.fleet, pool.get_manager_name()
-    names = pool.list_rack_servers(fleet.server_names.index(manager) + 1)
+    names = pool.list_rack_servers(fleet.list_server_names().index(manager) + 1)
 
     def is_repaired() -> bool:
         status = fleet.cli.get_pool(POOL_NAME)
         return status["move_count"] == 0 and status["min_copy_count"] == 3 and not set(status["members"]) & set(names)
 
     with pool.tenant.run_load(REQUEST_RATE):
-        fleet.stop_processes(*names)
+        fleet.kill_processes(*names)
         start_time = time.monotonic()
         wait_until(lambda: fleet.cli.run("server", "remove", *names), "the removal of a rack")
         wait_until(is_repaired, "the repair of a rack")

@@ -7,7 +7,7 @@ import pytest
 
 from guest.machine import SOURCE_DIRECTORY, Guest, build_initramfs, find_documented_option, run_guest
 from harness.nbd_clients import run_client
-from history.cluster import NBD_PORT, Gateway, NetworkedFleet, make_scenario, run_fleet
+from history.cluster import NBD_PORT, Gateway, HistoryDeployment, make_scenario, run_deployment
 from history.faults import Impact
 from history.schedule import FIRST_SEED, apply_faults, requires_root, shuffle_fault_names
 
@@ -29,10 +29,10 @@ def make_blockdev_options(server_options: str) -> list[str]:
     return ["-blockdev", re.sub(r"server\.type=unix,server\.path=[^,]+", server_options, value)]
 
 
-def make_tls_options(fleet: NetworkedFleet, gateway: Gateway) -> list[str]:
-    (fleet.directory / "keys.psk").write_text(fleet.cli.run("credential", "issue", f"{POOL_NAME}/host-7"))
+def make_tls_options(deployment: HistoryDeployment, gateway: Gateway) -> list[str]:
+    (deployment.directory / "keys.psk").write_text(deployment.cli.run("credential", "issue", f"{POOL_NAME}/host-7"))
     credentials = find_documented_option("tls-creds-psk,")
-    credentials = credentials.replace("dir=tls", f"dir={fleet.directory}").replace("=db+", f"={POOL_NAME}+")
+    credentials = credentials.replace("dir=tls", f"dir={deployment.directory}").replace("=db+", f"={POOL_NAME}+")
     server_options = find_documented_option("server.type=inet,")
     server_options = server_options.replace("gateway.example", gateway.host).replace("10809", str(NBD_PORT))
     return ["-object", credentials, *make_blockdev_options(server_options)]
@@ -60,17 +60,19 @@ def check_final_image(directory: Path, uri: str, committed_count: int) -> None:
 def test_file_system_and_database_survive_every_fault(binary: Path, tmp_path: Path) -> None:
     print(f"logs: {tmp_path}")
     initramfs = build_initramfs(tmp_path)
-    with run_fleet(make_scenario(FIRST_SEED, 6, [3], VOLUME_MIB), binary, tmp_path) as fleet:
-        local_gateway, remote_gateway, copying_gateway = fleet.gateways
+    with run_deployment(make_scenario(FIRST_SEED, 6, [3], VOLUME_MIB), binary, tmp_path) as deployment:
+        local_gateway, remote_gateway, copying_gateway = deployment.gateways
         import_file_system(tmp_path, copying_gateway.make_uri(POOL_NAME))
 
         options = make_blockdev_options(f"server.type=unix,server.path={local_gateway.socket_path}")
         with run_guest(initramfs, tmp_path / "first-boot.log", *options) as guest:
-            apply_faults(fleet, shuffle_fault_names(FIRST_SEED), lambda impact: wait_for_commits(guest, impact))
+            apply_faults(deployment, shuffle_fault_names(FIRST_SEED), lambda impact: wait_for_commits(guest, impact))
 
-        with run_guest(initramfs, tmp_path / "second-boot.log", *make_tls_options(fleet, remote_gateway)) as rebooted:
+        with run_guest(
+            initramfs, tmp_path / "second-boot.log", *make_tls_options(deployment, remote_gateway)
+        ) as rebooted:
             assert rebooted.list_counts("verified")[0] >= guest.list_counts("committed")[-1]
-            apply_faults(fleet, ["kill_all_processes"], lambda impact: wait_for_commits(rebooted, impact))
+            apply_faults(deployment, ["kill_all_processes"], lambda impact: wait_for_commits(rebooted, impact))
             rebooted.shut_down()
 
         counts = guest.list_counts("committed") + rebooted.list_counts("committed")

@@ -1,18 +1,13 @@
 """A fleet in which every server and gateway is a host of its own."""
 
-import subprocess
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
-from harness.cli import Cli
-from harness.directories import choose_emulation_directory
+from harness.fleet import Fleet, Node, run_fleet
 from harness.load import make_nbd_uri
-from harness.network import Network
-from harness.waiting import wait_for_listener
-from scenario.fleet import Fleet, Server
+from scenario.deployment import Deployment
 from scenario.hosts import HostGroup
 from scenario.runner import ScenarioRun
 from scenario.spec import Generation, Load, Pool, Scenario
@@ -45,68 +40,30 @@ class Gateway:
     name: str
     host: str
     socket_path: Path
-    io_thread_count: int
-    process: subprocess.Popen[bytes] | None = None
+    node: Node
 
     def make_uri(self, pool_name: str, volume_name: str = "disk") -> str:
         return make_nbd_uri(self.socket_path, f"{pool_name}/{volume_name}")
 
 
-class NetworkedFleet(Fleet):
-    def __init__(self, scenario: Scenario, binary: Path, directory: Path, cleanup: ExitStack) -> None:
-        self.scenario = scenario
-        self.network = Network(cleanup)
-        self._run_directory = Path(cleanup.enter_context(TemporaryDirectory(dir=choose_emulation_directory())))
-        Cli(binary).run("secret", "create", directory / "secret")
-        super().__init__(scenario, SINGLE_RUNNER, binary, directory / "secret", directory, BASE_PORT)
-        cleanup.callback(self.kill_processes)
-        self.has_slowdown_files = True
+class HistoryDeployment(Deployment):
+    def __init__(self, scenario: Scenario, fleet: Fleet) -> None:
+        super().__init__(scenario, SINGLE_RUNNER, fleet, BASE_PORT)
         self.cli.environment["TEST_SWITCH_NAME"] = "random_offload"
-        self.gateways = [
-            Gateway(f"gateway-{index}", self._add_host(), self._run_directory / f"gateway-{index}.sock", count)
-            for index, count in enumerate(IO_THREAD_COUNTS)
-        ]
-
-    def _add_host(self) -> str:
-        address = self.network.allocate_address()
-        self.network.attach_host(address)
-        return address
-
-    def define_server(self, generation: Generation, rack_index: int) -> Server:
-        server = super().define_server(generation, rack_index)
-        server.host = self._add_host()
-        return server
-
-    def allocate_port(self, host: str) -> int:
-        return super().allocate_port(SINGLE_RUNNER.addresses[0])
-
-    def get_data_directory(self, server: Server) -> Path:
-        return self._run_directory / server.name
-
-    def start_server(self, server: Server, data_directory: Path | None = None) -> None:
-        with self.network.enter_host(server.host):
-            super().start_server(server, data_directory)
-
-    def start_gateway(self, gateway: Gateway) -> None:
-        flags = [
-            f"--nbd-socket={gateway.socket_path}",
-            f"--nbd-listen={gateway.host}:{NBD_PORT}",
-            f"--io-threads={gateway.io_thread_count}",
-        ]
-        gateway.socket_path.unlink(missing_ok=True)
-        with self.network.enter_host(gateway.host):
-            gateway.process = self._start_process(gateway.name, "gateway", "run", *flags)
-        wait_for_listener(gateway.socket_path)
+        self.gateways = []
+        for index, count in enumerate(IO_THREAD_COUNTS):
+            node = fleet.define_gateway(f"gateway-{index}", io_threads=count)
+            node.flags["nbd_listen"] = f"{node.host.address}:{NBD_PORT}"
+            self.gateways.append(Gateway(node.name, node.host.address, fleet.get_socket_path(node.name), node))
 
 
 @contextmanager
-def run_fleet(scenario: Scenario, binary: Path, log_directory: Path) -> Iterator[NetworkedFleet]:
-    """Yield a running fleet with healthy pools, each of which has the volume "disk"."""
-    with ExitStack() as cleanup:
-        fleet = NetworkedFleet(scenario, binary, log_directory, cleanup)
-        setup = ScenarioRun(scenario, SINGLE_RUNNER, fleet)
+def run_deployment(scenario: Scenario, binary: Path, log_directory: Path) -> Iterator[HistoryDeployment]:
+    """Yield running servers and gateways with healthy pools, each of which has the volume "disk"."""
+    with run_fleet(binary, has_simulated_hosts=True, log_directory=log_directory) as fleet:
+        deployment = HistoryDeployment(scenario, fleet)
+        setup = ScenarioRun(scenario, SINGLE_RUNNER, deployment)
         setup.start_fleet()
         setup.create_pools()
-        for gateway in fleet.gateways:
-            fleet.start_gateway(gateway)
-        yield fleet
+        fleet.start_processes(*(gateway.name for gateway in deployment.gateways))
+        yield deployment

@@ -9,9 +9,9 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
 
 from harness.waiting import wait_for_manager, wait_until
-from history.cluster import Gateway, NetworkedFleet
+from history.cluster import Gateway, HistoryDeployment
 from scenario.actions import Actions
-from scenario.fleet import Server
+from scenario.deployment import Server
 
 HANDOVER_TIMEOUT_S = 1
 # Exceeds the grace period, and the time to rebuild a group.
@@ -37,13 +37,13 @@ Fault = AbstractContextManager[Impact]
 
 
 class Faults:
-    def __init__(self, fleet: NetworkedFleet) -> None:
-        self._fleet = fleet
-        self._scenario = fleet.scenario
-        self._servers = list(fleet.servers.values())
-        self._hosts: list[Host] = [*self._servers, *fleet.gateways]
-        self._actions = Actions(fleet.scenario, fleet, is_coordinator=True)
-        self._random = random.Random(fleet.scenario.seed)
+    def __init__(self, deployment: HistoryDeployment) -> None:
+        self._deployment = deployment
+        self._scenario = deployment.scenario
+        self._servers = list(deployment.servers.values())
+        self._hosts: list[Host] = [*self._servers, *deployment.gateways]
+        self._actions = Actions(deployment.scenario, deployment, is_coordinator=True)
+        self._random = random.Random(deployment.scenario.seed)
 
     # Servers and racks.
 
@@ -69,8 +69,8 @@ class Faults:
 
     @contextmanager
     def kill_all_processes(self) -> Iterator[Impact]:
-        with self._kill_servers(self._servers), self._end_gateways(self._fleet.gateways, signal.SIGKILL):
-            yield Impact(self._servers, self._fleet.gateways)
+        with self._kill_servers(self._servers), self._end_gateways(self._deployment.gateways, signal.SIGKILL):
+            yield Impact(self._servers, self._deployment.gateways)
 
     @contextmanager
     def restart_rack_while_rack_is_absent(self) -> Iterator[Impact]:
@@ -109,7 +109,7 @@ class Faults:
         server = self._draw_member()
         is_inbound = self._random.random() < 0.5
         links = [(peer.host, server.host) if is_inbound else (server.host, peer.host) for peer in self._hosts]
-        with self._fleet.network.drop_packets(links):
+        with self._deployment.fleet.network.drop_packets(links):
             yield Impact([server])
 
     @contextmanager
@@ -117,10 +117,10 @@ class Faults:
         """Make replicas miss writes while their manager reaches them."""
         servers = self._draw_racks(1)
         for _ in range(8):
-            with self._partition_hosts(self._fleet.gateways, servers):
+            with self._partition_hosts(self._deployment.gateways, servers):
                 self._sleep_up_to(0.3)
             self._sleep_up_to(0.5)
-        with self._partition_hosts(self._fleet.gateways, servers):
+        with self._partition_hosts(self._deployment.gateways, servers):
             yield Impact(impaired_servers=servers)
 
     @contextmanager
@@ -132,8 +132,10 @@ class Faults:
             hosts = {host for link in cut_links if gateway.host in link for host in link}
             return [server for server in self._servers if server.host in hosts]
 
-        best_gateway, *other_gateways = sorted(self._fleet.gateways, key=lambda gateway: len(list_cut_servers(gateway)))
-        with self._fleet.network.drop_packets(cut_links):
+        best_gateway, *other_gateways = sorted(
+            self._deployment.gateways, key=lambda gateway: len(list_cut_servers(gateway))
+        )
+        with self._deployment.fleet.network.drop_packets(cut_links):
             yield Impact([], other_gateways, list_cut_servers(best_gateway), is_exact=False)
 
     # Disks.
@@ -146,7 +148,9 @@ class Faults:
         server = self._draw_member()
         with self._apply_actions(self._servers, self._slow_down_disk, self._actions.restore_disk_speed):
             self._actions.restart_empty(server)
-            wait_until(lambda: any(pool["move_count"] for pool in self._fleet.cli.list_pools().values()), "a repair")
+            wait_until(
+                lambda: any(pool["move_count"] for pool in self._deployment.cli.list_pools().values()), "a repair"
+            )
             with self._kill_servers(self._draw_other_rack([server])):
                 time.sleep(REPAIR_START_TIMEOUT_S)
         yield Impact()
@@ -194,11 +198,11 @@ class Faults:
     def fail_server_during_copy_count_change(self) -> Iterator[Impact]:
         name, pool = min(self._scenario.pools.items(), key=lambda item: item[1].copies)
         server = self._draw_member()
-        self._fleet.cli.run("pool", "set", name, f"--copies={pool.copies + 1}")
+        self._deployment.cli.run("pool", "set", name, f"--copies={pool.copies + 1}")
         self._sleep_up_to(1)
         with self._fail_servers([server]):
             yield Impact([server], raised_copy_counts={name: pool.copies + 1})
-        wait_until(lambda: self._fleet.cli.run("pool", "set", name, f"--copies={pool.copies}"), "pool set")
+        wait_until(lambda: self._deployment.cli.run("pool", "set", name, f"--copies={pool.copies}"), "pool set")
 
     # Mistakes of the operator.
 
@@ -233,18 +237,17 @@ class Faults:
     # Gateways.
 
     def kill_gateway(self) -> Fault:
-        return self._end_gateways([self._fleet.gateways[0]], signal.SIGKILL)
+        return self._end_gateways([self._deployment.gateways[0]], signal.SIGKILL)
 
     def stop_gateway(self) -> Fault:
-        return self._end_gateways([self._fleet.gateways[0]], signal.SIGTERM)
+        return self._end_gateways([self._deployment.gateways[0]], signal.SIGTERM)
 
     @contextmanager
     def pause_gateway(self) -> Iterator[Impact]:
         gateway = self._draw_gateway()
-        assert gateway.process
-        gateway.process.send_signal(signal.SIGSTOP)
+        self._deployment.fleet.send_signal(signal.SIGSTOP, gateway.name)
         yield Impact(gateways=[gateway])
-        gateway.process.send_signal(signal.SIGCONT)
+        self._deployment.fleet.resume_processes(gateway.name)
 
     @contextmanager
     def force_takeovers(self) -> Iterator[Impact]:
@@ -260,9 +263,9 @@ class Faults:
         holders = self._draw_racks(1)
         others = [server for server in self._servers if server not in holders]
         with ExitStack() as isolation:
-            with ExitStack() as downtime, self._partition_hosts(self._fleet.gateways, others):
+            with ExitStack() as downtime, self._partition_hosts(self._deployment.gateways, others):
                 self._sleep_up_to(0.5)
-                downtime.enter_context(self._end_gateways(self._fleet.gateways, signal.SIGKILL))
+                downtime.enter_context(self._end_gateways(self._deployment.gateways, signal.SIGKILL))
                 isolation.enter_context(self._isolate_hosts(holders))
             self._sleep_up_to(3)
         yield Impact()
@@ -288,14 +291,16 @@ class Faults:
         time.sleep(self._random.uniform(0, duration_s))
 
     def _draw_gateway(self) -> Gateway:
-        return self._random.choice(self._fleet.gateways)
+        return self._random.choice(self._deployment.gateways)
 
     def _draw_manager(self) -> Server:
-        return self._fleet.servers[wait_for_manager(self._fleet.cli, self._random.choice(list(self._scenario.pools)))]
+        return self._deployment.servers[
+            wait_for_manager(self._deployment.cli, self._random.choice(list(self._scenario.pools)))
+        ]
 
     def _draw_member(self) -> Server:
-        pool = self._fleet.cli.get_pool(self._random.choice(list(self._scenario.pools)))
-        return self._fleet.servers[self._random.choice(pool["members"])]
+        pool = self._deployment.cli.get_pool(self._random.choice(list(self._scenario.pools)))
+        return self._deployment.servers[self._random.choice(pool["members"])]
 
     def _draw_racks(self, rack_count: int) -> list[Server]:
         rack_indexes = self._random.sample(range(self._scenario.rack_count), rack_count)
@@ -314,13 +319,13 @@ class Faults:
 
     def _remove_servers(self, servers: list[Server]) -> None:
         names = [server.name for server in servers]
-        wait_until(lambda: self._fleet.cli.run("server", "remove", *names), f"the removal of {names}")
+        wait_until(lambda: self._deployment.cli.run("server", "remove", *names), f"the removal of {names}")
 
     def _slow_down_disk(self, server: Server) -> None:
         self._actions.slow_disk(server, factor=100)
 
     def _cancel_drain(self, server: Server) -> None:
-        wait_until(lambda: self._fleet.cli.run("server", "drain", server.name, "--cancel"), "the end of the drain")
+        wait_until(lambda: self._deployment.cli.run("server", "drain", server.name, "--cancel"), "the end of the drain")
 
     @contextmanager
     def _apply_actions(
@@ -357,17 +362,18 @@ class Faults:
 
     def _partition_hosts(self, left: Sequence[Host], right: Sequence[Host]) -> AbstractContextManager[None]:
         pairs = [*itertools.product(left, right), *itertools.product(right, left)]
-        return self._fleet.network.drop_packets((source.host, destination.host) for source, destination in pairs)
+        return self._deployment.fleet.network.drop_packets(
+            (source.host, destination.host) for source, destination in pairs
+        )
 
     @contextmanager
     def _end_gateways(self, gateways: list[Gateway], signal_number: int) -> Iterator[Impact]:
-        processes = [gateway.process for gateway in gateways if gateway.process]
-        for process in processes:
-            process.send_signal(signal_number)
+        self._deployment.fleet.send_signal(signal_number, *(gateway.name for gateway in gateways))
         yield Impact(gateways=gateways)
-        for process, gateway in zip(processes, gateways, strict=True):
-            process.wait()
-            self._fleet.start_gateway(gateway)
+        for gateway in gateways:
+            assert gateway.node.process
+            gateway.node.process.wait()
+            self._deployment.fleet.start_processes(gateway.name)
 
 
 FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_")]

@@ -8,8 +8,8 @@ from collections.abc import Callable, Sequence
 import pytest
 
 from harness.waiting import wait_until
-from history.cluster import NetworkedFleet
-from history.faults import FAULT_NAMES, Faults, Host, Impact
+from history.cluster import HistoryDeployment
+from history.faults import FAULT_NAMES, Faults, Impact
 from scenario.monitor import Monitor
 from scenario.report import check_local_processes
 
@@ -29,14 +29,16 @@ def log_progress(message: str) -> None:
     print(time.strftime("%T", time.gmtime()), message, flush=True)
 
 
-def wait_for_recovery(fleet: NetworkedFleet) -> None:
+def wait_for_recovery(deployment: HistoryDeployment) -> None:
     def list_problems() -> list[str]:
-        hosts: list[Host] = [*fleet.servers.values(), *fleet.gateways]
-        exit_codes = {host.name: host.process.poll() for host in hosts if host.process}
+        exit_codes = {name: node.process.poll() for name, node in deployment.fleet.nodes.items() if node.process}
         assert set(exit_codes.values()) == {None}, f"a process has exited: {exit_codes}"
-        pools, servers = fleet.cli.list_pools(), fleet.cli.list_servers()
+        pools, servers = deployment.cli.list_pools(), deployment.cli.list_servers()
         return [
-            *(f"{name} is not listed" for name in {*fleet.scenario.pools, *fleet.servers} - {*pools, *servers}),
+            *(
+                f"{name} is not listed"
+                for name in {*deployment.scenario.pools, *deployment.servers} - {*pools, *servers}
+            ),
             *(f"{name} is {server['state']}" for name, server in servers.items() if server["state"] != "up"),
             *(f"{name}: {pool['reasons']}" for name, pool in pools.items() if pool["state"] != "healthy"),
             *(text for pool in pools.values() for text in pool["warnings"] if "block their reads" in text),
@@ -50,14 +52,16 @@ def wait_for_recovery(fleet: NetworkedFleet) -> None:
         raise
 
 
-def apply_faults(fleet: NetworkedFleet, fault_names: Sequence[str], check_impact: Callable[[Impact], None]) -> None:
+def apply_faults(
+    deployment: HistoryDeployment, fault_names: Sequence[str], check_impact: Callable[[Impact], None]
+) -> None:
     """Call check_impact during each fault, and with an empty impact after each recovery.
 
     A fault lasts until check_impact returns, so a stalled host delays a check but cannot make it pass.
     """
-    faults = Faults(fleet)
-    generator = random.Random(fleet.scenario.seed)
-    monitor = Monitor(fleet.scenario, fleet)
+    faults = Faults(deployment)
+    generator = random.Random(deployment.scenario.seed)
+    monitor = Monitor(deployment.scenario, deployment)
     monitor.start_polling()
     try:
         for name in fault_names:
@@ -67,11 +71,11 @@ def apply_faults(fleet: NetworkedFleet, fault_names: Sequence[str], check_impact
                 check_impact(impact)
                 time.sleep(max(0, end_time - time.monotonic()))
             log_progress("  fault ended")
-            wait_for_recovery(fleet)
+            wait_for_recovery(deployment)
             check_impact(Impact())
     finally:
         monitor.stop_polling()
     # Status queries may fail, because some faults stop every server.
     failures = [failure for failure in monitor.failures if "CommandError" not in failure]
-    failures.extend(check_local_processes(fleet))
+    failures.extend(check_local_processes(deployment))
     assert not failures, failures

@@ -7,7 +7,7 @@ import pytest
 
 from harness.cli import JsonObject
 from history.checks import VIOLATION_EXIT_CODE, read_records, run_checker, write_records
-from history.cluster import make_scenario, run_fleet
+from history.cluster import make_scenario, run_deployment
 from history.recorder import MALFORMED_VALUE, RecordingClient, decode_sectors, encode_sector
 from history.schedule import requires_root
 from history.workload import DENSE_MIB, Workload
@@ -59,8 +59,8 @@ def test_misplaced_and_damaged_sectors_are_malformed() -> None:
 @requires_root
 def test_finds_one_rolled_back_sector_in_a_real_recording(binary: Path, tmp_path: Path) -> None:
     path = tmp_path / "recorded.jsonl"
-    with run_fleet(make_scenario(1, 3, [3], DENSE_MIB), binary, tmp_path) as fleet, path.open("wb") as output:
-        client = RecordingClient(fleet.gateways[0].make_uri("copies-3"), "client", output)
+    with run_deployment(make_scenario(1, 3, [3], DENSE_MIB), binary, tmp_path) as deployment, path.open("wb") as output:
+        client = RecordingClient(deployment.gateways[0].make_uri("copies-3"), "client", output)
         workload = Workload(client.get_sector_count(), is_read_only=False, start_time_s=0)
         for _ in range(300):
             assert not client.run_requests([workload.draw_dense_request() for _ in range(4)])

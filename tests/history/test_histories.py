@@ -19,7 +19,7 @@ import pytest
 from harness.waiting import wait_until
 from history import recorder
 from history.checks import count_outcomes, read_records, run_checker
-from history.cluster import NetworkedFleet, make_scenario, run_fleet
+from history.cluster import HistoryDeployment, make_scenario, run_deployment
 from history.faults import Impact
 from history.recorder import RecordingClient
 from history.schedule import FIRST_SEED, apply_faults, requires_root, shuffle_fault_names
@@ -48,17 +48,17 @@ def list_runs() -> Iterator[object]:
 
 
 class RecordedVolume:
-    def __init__(self, fleet: NetworkedFleet, pool_name: str) -> None:
-        self._fleet = fleet
+    def __init__(self, deployment: HistoryDeployment, pool_name: str) -> None:
+        self._deployment = deployment
         self._pool_name = pool_name
-        self._copy_count = fleet.scenario.pools[pool_name].copies
-        self._history = fleet.directory / f"{pool_name}.jsonl"
+        self._copy_count = deployment.scenario.pools[pool_name].copies
+        self._history = deployment.directory / f"{pool_name}.jsonl"
         # The periods with fewer racks than copies.
         self._rack_shortages: list[range] = []
 
     @contextmanager
     def record_load(self) -> Iterator[None]:
-        uris = [gateway.make_uri(self._pool_name) for gateway in self._fleet.gateways]
+        uris = [gateway.make_uri(self._pool_name) for gateway in self._deployment.gateways]
         command = [sys.executable, "-m", recorder.__name__, str(self._history), *uris]
         with subprocess.Popen(command, cwd=Path(__file__).parents[1]) as process:
             try:
@@ -73,14 +73,18 @@ class RecordedVolume:
 
     def check_impact(self, impact: Impact) -> None:
         failed_racks = {server.rack_index for server in [*impact.servers, *impact.impaired_servers]}
-        usable_racks = {server.rack_index for server in self._fleet.servers.values() if server not in impact.servers}
+        usable_racks = {
+            server.rack_index for server in self._deployment.servers.values() if server not in impact.servers
+        }
         has_enough_racks = len(usable_racks) >= self._copy_count
         start_time = time.monotonic_ns()
         voter_count = self._copy_count + (impact.is_exact and self._copy_count % 2 == 0)
         is_readable = 2 * len(failed_racks) < voter_count
         if is_readable:
             unusable_servers = [*impact.servers, *impact.impaired_servers]
-            racks = {server.rack_index for server in self._fleet.servers.values() if server not in unusable_servers}
+            racks = {
+                server.rack_index for server in self._deployment.servers.values() if server not in unusable_servers
+            }
             copy_count = impact.raised_copy_counts.get(self._pool_name, self._copy_count)
             self._probe_gateways(impact, expects_writes=len(racks) >= copy_count and impact.is_exact)
         if usable_racks and not has_enough_racks:
@@ -93,7 +97,7 @@ class RecordedVolume:
         records = read_records(self._history)
         outcomes = count_outcomes(records)
         print(self._pool_name, dict(sorted(outcomes.items())), f"rack_shortage_count={len(self._rack_shortages)}")
-        result = run_checker(self._fleet.cli.binary, self._history)
+        result = run_checker(self._deployment.cli.binary, self._history)
         assert result.returncode == 0, f"{self._history}: {result.stdout}"
         for write in (record for record in records if record["kind"] == "write"):
             assert not any(
@@ -103,11 +107,11 @@ class RecordedVolume:
 
     def _count_clients(self) -> int:
         text = self._history.read_text() if self._history.exists() else ""
-        return sum(f"{gateway.name}/{role}" in text for gateway in self._fleet.gateways for role in recorder.ROLES)
+        return sum(f"{gateway.name}/{role}" in text for gateway in self._deployment.gateways for role in recorder.ROLES)
 
     def _probe_gateways(self, impact: Impact, expects_writes: bool) -> None:
         with self._history.open("ab", buffering=0) as output:
-            for gateway in (gateway for gateway in self._fleet.gateways if gateway not in impact.gateways):
+            for gateway in (gateway for gateway in self._deployment.gateways if gateway not in impact.gateways):
                 client = RecordingClient(gateway.make_uri(self._pool_name), f"{gateway.name}/probe", output)
                 sectors = DENSE_SECTORS[::PROBE_STRIDE_SECTORS] if expects_writes else []
                 writes = [Request("write", range(sector, sector + 1)) for sector in sectors]
@@ -115,20 +119,20 @@ class RecordedVolume:
                 assert not errors, f"{self._pool_name} is unavailable on {gateway.name}: {errors}"
 
     def _wait_for_state(self, impact: Impact, states: set[str]) -> None:
-        servers = [server for server in self._fleet.servers.values() if server not in impact.servers]
+        servers = [server for server in self._deployment.servers.values() if server not in impact.servers]
         join = ",".join(f"{server.host}:{server.port}" for server in servers)
 
         def has_expected_state() -> bool:
-            pools = self._fleet.cli.run_json("pool", "list", f"--join={join}")
+            pools = self._deployment.cli.run_json("pool", "list", f"--join={join}")
             return any(pool["name"] == self._pool_name and pool["state"] in states for pool in pools)
 
         wait_until(has_expected_state, f"{self._pool_name} to be {' or '.join(states)}", timeout_s=60)
 
 
-def check_histories(fleet: NetworkedFleet, fault_names: list[str]) -> None:
-    print(f"logs and histories: {fleet.directory}")
+def check_histories(deployment: HistoryDeployment, fault_names: list[str]) -> None:
+    print(f"logs and histories: {deployment.directory}")
     with ThreadPoolExecutor() as executor, ExitStack() as loads:
-        volumes = [RecordedVolume(fleet, name) for name in fleet.scenario.pools]
+        volumes = [RecordedVolume(deployment, name) for name in deployment.scenario.pools]
         for volume in volumes:
             # Safety is checked even after a failed check of availability.
             loads.callback(volume.check_history)
@@ -138,15 +142,15 @@ def check_histories(fleet: NetworkedFleet, fault_names: list[str]) -> None:
         def check_impact(impact: Impact) -> None:
             list(executor.map(RecordedVolume.check_impact, volumes, [impact] * len(volumes)))
 
-        apply_faults(fleet, fault_names, check_impact)
+        apply_faults(deployment, fault_names, check_impact)
 
 
-def fill_pool(fleet: NetworkedFleet, pool_name: str) -> None:
+def fill_pool(deployment: HistoryDeployment, pool_name: str) -> None:
     """Shrink the volume "disk" to the dense region, and fragment the disks by overwriting the rest of the pool."""
-    fleet.cli.run("volume", "delete", f"{pool_name}/disk")
+    deployment.cli.run("volume", "delete", f"{pool_name}/disk")
     for name, size_mib in {"disk": DENSE_MIB, "filler": FULL_POOL_MIB - DENSE_MIB}.items():
-        fleet.cli.run("volume", "create", f"{pool_name}/{name}", f"--size={size_mib}MiB")
-    uri = fleet.gateways[0].make_uri(pool_name, "filler")
+        deployment.cli.run("volume", "create", f"{pool_name}/{name}", f"--size={size_mib}MiB")
+    uri = deployment.gateways[0].make_uri(pool_name, "filler")
     for pattern in (["--rw=write", "--bs=64k"], ["--rw=randwrite", "--bs=4k"]):
         command = ["fio", "--name=fill", "--ioengine=nbd", f"--uri={uri}", "--iodepth=32", *pattern]
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
@@ -158,8 +162,8 @@ def test_history(
     binary: Path, tmp_path: Path, seed: int, rack_count: int, copy_counts: tuple[int, ...], fault_names: list[str]
 ) -> None:
     scenario = make_scenario(seed, rack_count, copy_counts, DENSE_MIB + SPARSE_MIB_PER_FAULT * len(fault_names))
-    with run_fleet(scenario, binary, tmp_path) as fleet:
-        check_histories(fleet, fault_names)
+    with run_deployment(scenario, binary, tmp_path) as deployment:
+        check_histories(deployment, fault_names)
 
 
 @requires_root
@@ -168,6 +172,6 @@ def test_history_on_full_and_busy_disks(binary: Path, tmp_path: Path, seed: int)
     """Only such disks pack journal records into data blocks, defragment, and serve reads from a cache."""
     scenario = make_scenario(seed, 4, [3], FULL_POOL_MIB)
     scenario.generations["disk"] = dataclasses.replace(scenario.generations["disk"], capacity_mib=48, iops=1200)
-    with run_fleet(scenario, binary, tmp_path) as fleet:
-        fill_pool(fleet, "copies-3")
-        check_histories(fleet, 3 * FULL_DISK_FAULTS)
+    with run_deployment(scenario, binary, tmp_path) as deployment:
+        fill_pool(deployment, "copies-3")
+        check_histories(deployment, 3 * FULL_DISK_FAULTS)

@@ -76,6 +76,7 @@ class Node:
     environment: dict[str, str] = field(default_factory=dict)
     # A command that executes the rest of its arguments, such as prlimit.
     command_prefix: list[str] = field(default_factory=list)
+    group_id: int | None = None
     process: subprocess.Popen[bytes] | None = None
     log_offset: int = 0
 
@@ -101,22 +102,32 @@ class Fleet:
     """
 
     def __init__(
-        self, binary: Path, cleanup: ExitStack, has_simulated_hosts: bool = False, log_directory: Path | None = None
+        self,
+        binary: Path,
+        cleanup: ExitStack,
+        has_simulated_hosts: bool = False,
+        log_directory: Path | None = None,
+        directory: Path | None = None,
     ) -> None:
+        """`directory` holds the disks, the sockets and the secret, which is created unless it exists."""
         self.cleanup = cleanup
-        self.directory = self._make_temporary_directory(choose_emulation_directory())
+        self.directory = directory or self._make_temporary_directory(choose_emulation_directory())
         self.log_directory = log_directory or self.directory
         self.secret_file = self.directory / "secret"
         self.cli = Cli(binary, secret_file=self.secret_file)
         self.nodes: dict[str, Node] = {}
         self.server_flags = dict(DEFAULT_SERVER_FLAGS)
+        self.gateway_flags = dict(DEFAULT_GATEWAY_FLAGS)
+        self.has_simulated_hosts = has_simulated_hosts
         self._system_directory = self._make_temporary_directory("/var/tmp")
         self._network = Network(cleanup) if has_simulated_hosts else None
         self._port_locks = cleanup.enter_context(ExitStack())
         self._ports = itertools.count(FIRST_SIMULATED_PORT) if has_simulated_hosts else self._reserve_ports()
         self._host_indexes = itertools.count()
         self._shared_memory_paths: set[Path] = set()
-        self.cli.run("secret", "create", self.secret_file)
+        self._process_names: dict[subprocess.Popen[bytes], str] = {}
+        if not self.secret_file.exists():
+            self.cli.run("secret", "create", self.secret_file)
         cleanup.callback(self._end_processes)
 
     @property
@@ -140,7 +151,7 @@ class Fleet:
         return self._define_node(node_name, "server", host, self.server_flags | {"rack": rack} | flags)
 
     def define_gateway(self, node_name: str, host: Host | None = None, **flags: Any) -> Node:
-        return self._define_node(node_name, "gateway", host, DEFAULT_GATEWAY_FLAGS | flags)
+        return self._define_node(node_name, "gateway", host, self.gateway_flags | flags)
 
     def define_racks(self, rack_count: int, servers_per_rack: int = 1, **flags: Any) -> None:
         """Server r2s1 is server 1 of rack r2. `flags` also apply to the servers that are defined later."""
@@ -190,10 +201,14 @@ class Fleet:
             cli = self.get_cli(node.name)
             cli.command_prefix += node.command_prefix
             flags = format_flags(self._derive_flags(node) | node.flags)
-            node.process = cli.start_process(log_path, node.role, "run", *flags)
+            node.process = cli.start_process(log_path, node.role, "run", *flags, group_id=node.group_id)
+            self._process_names[node.process] = node.name
 
     def start_processes(self, *names: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         self.spawn_processes(*names)
+        self.wait_for_processes(*names, timeout_s=timeout_s)
+
+    def wait_for_processes(self, *names: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         for node in self._get_nodes(names):
             self._wait_for_start(node, timeout_s)
 
@@ -284,7 +299,8 @@ class Fleet:
 
     def copy_disk(self, name: str) -> Path:
         """Return a new copy of the data directory, for restore_disk or as the flag data_dir of a server."""
-        copy = Path(tempfile.mkdtemp(prefix=f"{name}-copy-", dir=self.directory))
+        (self.directory / "data").mkdir(exist_ok=True)
+        copy = Path(tempfile.mkdtemp(prefix=f"{name}-copy-", dir=self.directory / "data"))
         copy_directory(self.get_data_directory(name), copy)
         return copy
 
@@ -356,12 +372,11 @@ class Fleet:
         return self.get_log_path(name).read_bytes()[self.nodes[name].log_offset :].decode(errors="replace")
 
     def find_crashed_processes(self) -> list[str]:
-        """Describe the nodes whose latest process was ended by a signal other than SIGKILL and SIGTERM."""
-        exit_codes = {node.name: node.process.poll() or 0 for node in self.nodes.values() if node.process}
+        """Describe the processes that a signal other than SIGKILL has ended."""
         return [
-            f"{name} (signal {-exit_code})"
-            for name, exit_code in exit_codes.items()
-            if exit_code < 0 and -exit_code not in (signal.SIGKILL, signal.SIGTERM)
+            f"{name} (signal {-process.returncode})"
+            for process, name in self._process_names.items()
+            if (process.poll() or 0) < 0 and process.returncode != -signal.SIGKILL
         ]
 
     def _get_nodes(self, names: Iterable[str]) -> list[Node]:

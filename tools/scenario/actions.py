@@ -6,7 +6,6 @@ Every host calls each action. Processes and disks change on their own host, and 
 import dataclasses
 import random
 import re
-import shutil
 import signal
 import time
 from collections.abc import Iterator
@@ -16,15 +15,17 @@ from typing import Any
 
 from harness.waiting import wait_until
 from scenario import partitions
-from scenario.disk_faults import copy_data_directory, corrupt_tenant_blocks
-from scenario.fleet import Fleet, Server
+from scenario.deployment import Deployment, Server
+from scenario.disk_faults import corrupt_tenant_blocks
 from scenario.spec import Scenario, format_target
 
 
 class Actions:
-    def __init__(self, scenario: Scenario, fleet: Fleet, is_coordinator: bool) -> None:
+    def __init__(self, scenario: Scenario, deployment: Deployment, is_coordinator: bool) -> None:
         self._scenario = scenario
-        self._fleet = fleet
+        self._deployment = deployment
+        self._fleet = deployment.fleet
+        self._disk_copies: dict[str, Path] = {}
         self._is_coordinator = is_coordinator
 
     # Actions on each selected server.
@@ -43,46 +44,47 @@ class Actions:
 
     def restart(self, server: Server) -> None:
         self._kill_and_wait(server)
-        self._fleet.start_server(server)
+        self._deployment.start_server(server)
 
     def restart_empty(self, server: Server) -> None:
-        self._kill_and_wait(server)
-        if server.is_local:
-            shutil.rmtree(self._fleet.get_data_directory(server))
-        self._fleet.start_server(server)
+        if server.node:
+            self._fleet.destroy_disks(server.name)
+        self._deployment.start_server(server)
 
     def restart_new_address(self, server: Server) -> None:
-        server.port = self._fleet.allocate_port(server.host)
+        server.port = self._deployment.allocate_port(server.host)
         self.restart(server)
 
     def snapshot_disk(self, server: Server) -> None:
         """Copy the disk while the server is paused, for restart_old and start_clone."""
-        if server.is_local:
+        if server.node:
             with self._suspend_disk_access(server):
-                copy_data_directory(self._fleet.get_data_directory(server), self._get_snapshot_directory(server))
+                self._disk_copies[server.name] = self._fleet.copy_disk(server.name)
 
     def restart_old(self, server: Server) -> None:
         self._kill_and_wait(server)
-        if server.is_local:
-            copy_data_directory(self._get_snapshot_directory(server), self._fleet.get_data_directory(server))
-        self._fleet.start_server(server)
+        if server.node:
+            self._fleet.restore_disk(server.name, self._disk_copies[server.name])
+        self._deployment.start_server(server)
 
     def start_clone(self, server: Server) -> None:
         """Run a second process with the same name on the snapshot, until the load ends."""
-        clone = dataclasses.replace(server, port=self._fleet.allocate_port(server.host))
-        self._fleet.start_server(clone, self._get_snapshot_directory(server))
+        clone = dataclasses.replace(server, port=self._deployment.allocate_port(server.host))
+        if server.node:
+            copy = self._disk_copies[server.name]
+            clone.node = self._fleet.define_server(f"{server.name}-clone", "", server.node.host, data_dir=copy)
+        self._deployment.start_server(clone)
 
     def corrupt_disk(self, server: Server, *, block_count: int) -> None:
-        if server.is_local:
+        if server.node:
             with self._suspend_disk_access(server):
-                corrupt_tenant_blocks(
-                    self._fleet.get_data_directory(server), block_count, random.Random(self._scenario.seed)
-                )
+                generator = random.Random(self._scenario.seed)
+                corrupt_tenant_blocks(self._fleet.get_data_directory(server.name), block_count, generator)
 
     def slow_disk(self, server: Server, *, factor: int) -> None:
         server.is_impaired = factor > 1
-        if server.is_local:
-            self._fleet.get_slowdown_file(server).write_text(str(factor))
+        if server.node:
+            self._fleet.set_disk_slowdown(server.name, factor)
 
     def restore_disk_speed(self, server: Server) -> None:
         self.slow_disk(server, factor=1)
@@ -117,7 +119,9 @@ class Actions:
 
     def add(self, *, generation: str, count: int, rack_index: int) -> None:
         for _ in range(count):
-            self._fleet.start_server(self._fleet.define_server(self._scenario.generations[generation], rack_index))
+            self._deployment.start_server(
+                self._deployment.define_server(self._scenario.generations[generation], rack_index)
+            )
 
     def arm_stop_point(self, *, step: str) -> None:
         """Wait for earlier moves, then make the first server that reaches `step` pause itself. Needs the test build."""
@@ -126,12 +130,12 @@ class Actions:
             return all(
                 pool["state"] == "healthy"
                 and not pool["move_count"]
-                and all(self._fleet.servers[name].is_active for name in pool["members"])
-                for pool in self._fleet.cli.list_pools().values()
+                and all(self._deployment.servers[name].is_active for name in pool["members"])
+                for pool in self._deployment.cli.list_pools().values()
             )
 
         wait_until(have_moves_ended, "earlier moves to end")
-        self._fleet.stop_points.arm_step(step)
+        self._deployment.stop_points.arm_step(step)
 
     def set_target(self, *, pool: str, **target: Any) -> None:
         self._scenario.pools[pool] = dataclasses.replace(self._scenario.pools[pool], **target)
@@ -145,7 +149,7 @@ class Actions:
         """Require that the pool reaches the state, with reasons that match the regular expression `reason`."""
 
         def has_expected_state() -> bool:
-            status = self._fleet.cli.get_pool(pool)
+            status = self._deployment.cli.get_pool(pool)
             return status["state"] == state and re.search(reason, "\n".join(status["reasons"])) is not None
 
         if self._is_coordinator:
@@ -153,8 +157,8 @@ class Actions:
 
     def _send_signal(self, server: Server, signal_number: int) -> None:
         server.is_running = signal_number == signal.SIGCONT
-        if server.process:
-            server.process.send_signal(signal_number)
+        if server.node:
+            self._fleet.send_signal(signal_number, server.name)
 
     @contextmanager
     def _suspend_disk_access(self, server: Server) -> Iterator[None]:
@@ -166,13 +170,9 @@ class Actions:
             self.resume(server)
 
     def _kill_and_wait(self, server: Server) -> None:
-        self.kill(server)
-        if server.process:
-            server.process.wait()
-
-    def _get_snapshot_directory(self, server: Server) -> Path:
-        return self._fleet.get_data_directory(server).with_suffix(".snapshot")
+        if server.node:
+            self._fleet.kill_processes(server.name)
 
     def _run_command(self, *arguments: object) -> None:
         if self._is_coordinator:
-            self._fleet.cli.run(*arguments)
+            self._deployment.cli.run(*arguments)

@@ -1,18 +1,11 @@
-"""Copies and corrupts the data directory of a server, without knowledge of the disk format."""
+"""Corrupts the data directory of a server, without knowledge of the disk format."""
 
 import mmap
 import random
-import shutil
 import struct
-import subprocess
 from pathlib import Path
 
 BLOCK_BYTES = 4096
-
-
-def copy_data_directory(source: Path, destination: Path) -> None:
-    shutil.rmtree(destination, ignore_errors=True)
-    subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
 
 
 def _is_tenant_block(device: mmap.mmap, offset: int) -> bool:

@@ -6,7 +6,7 @@ from collections import Counter
 from contextlib import suppress
 
 from harness.cli import CommandError, JsonObject
-from scenario.fleet import Fleet
+from scenario.deployment import Deployment
 from scenario.spec import MIB, Scenario
 
 MAX_EXPLAINED_POOL_COUNT = 8
@@ -24,9 +24,9 @@ def fill_unknown_fields(pools: dict[str, JsonObject], previous_pools: dict[str, 
 class Monitor:
     """Times are in seconds since start_polling()."""
 
-    def __init__(self, scenario: Scenario, fleet: Fleet) -> None:
-        self.pools = self.initial_pools = fill_unknown_fields(fleet.cli.list_pools(), {})
-        self.servers = self.initial_servers = fleet.cli.list_servers()
+    def __init__(self, scenario: Scenario, deployment: Deployment) -> None:
+        self.pools = self.initial_pools = fill_unknown_fields(deployment.cli.list_pools(), {})
+        self.servers = self.initial_servers = deployment.cli.list_servers()
         self.failures: set[str] = set()
         # The pools with a replica on a selected server, and those with any role on one.
         self.affected_pools: set[str] = set()
@@ -38,7 +38,7 @@ class Monitor:
         self.redundant_since_s: float | None = None
         self.first_move_s: float | None = None
         self._scenario = scenario
-        self._fleet = fleet
+        self._deployment = deployment
         self._managers = {name: pool["manager"] for name, pool in self.pools.items()}
         self._start_time = 0.0
         self._stop_requested = threading.Event()
@@ -81,7 +81,7 @@ class Monitor:
             with suppress(CommandError):
                 causes.update(
                     event["message"].rpartition(" because ")[2]
-                    for event in self._fleet.cli.run_json("pool", "events", name)
+                    for event in self._deployment.cli.run_json("pool", "events", name)
                     if event["kind"] == "move_started"
                 )
         return causes
@@ -99,10 +99,10 @@ class Monitor:
                     self.failures.add(f"status query failed: {error!r}"[:240])
 
     def _poll_pools(self, now_s: float) -> None:
-        self.pools = fill_unknown_fields(self._fleet.cli.list_pools(), self.pools)
+        self.pools = fill_unknown_fields(self._deployment.cli.list_pools(), self.pools)
         pools = self.pools.values()
         is_placed = self.pools.keys() >= self._scenario.pools.keys() and all(
-            self._fleet.servers[name].is_active for pool in pools for name in pool["members"]
+            self._deployment.servers[name].is_active for pool in pools for name in pool["members"]
         )
         is_healthy = is_placed and all(pool["state"] == "healthy" for pool in pools)
         is_redundant = is_placed and all((pool["min_copy_count"] or 0) >= pool["target"]["copies"] for pool in pools)
@@ -116,9 +116,9 @@ class Monitor:
                 self._managers[name] = pool["manager"]
 
     def _poll_servers(self) -> None:
-        self.servers = self._fleet.cli.list_servers()
+        self.servers = self._deployment.cli.list_servers()
         for name, status in self.servers.items():
-            generation = self._fleet.servers[name].generation
+            generation = self._deployment.servers[name].generation
             for resource, limit in (("capacity_bytes", generation.capacity_mib * MIB), ("iops", generation.iops)):
                 if not status["granted"][resource] <= status["advertised"][resource] <= limit:
                     self.failures.add(f"overcommit: server={name} resource={resource}")

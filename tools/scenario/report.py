@@ -7,7 +7,7 @@ from statistics import fmean
 
 from harness.cli import JsonObject
 from harness.load import LoadResult
-from scenario.fleet import Fleet
+from scenario.deployment import Deployment
 from scenario.monitor import Monitor
 from scenario.spec import IO_UNIT_BYTES, MIB, Scenario
 
@@ -131,8 +131,8 @@ def summarize_utilization(scenario: Scenario) -> JsonObject:
     }
 
 
-def check_load_results(scenario: Scenario, fleet: Fleet, results: dict[str, LoadResult]) -> Iterator[str]:
-    running_racks = {server.rack_index for server in fleet.servers.values() if server.is_running}
+def check_load_results(scenario: Scenario, deployment: Deployment, results: dict[str, LoadResult]) -> Iterator[str]:
+    running_racks = {server.rack_index for server in deployment.servers.values() if server.is_running}
     last_fault_s = max((event.at_s for event in scenario.events if event.select is not None), default=0)
     for name, result in results.items():
         if result.violation_count:
@@ -146,12 +146,13 @@ def check_load_results(scenario: Scenario, fleet: Fleet, results: dict[str, Load
             yield f"UNDER-REPLICATED ACKNOWLEDGMENT: pool={name}"
 
 
-def check_local_processes(fleet: Fleet) -> Iterator[str]:
-    for server in fleet.servers.values():
-        used_bytes = sum(path.stat().st_blocks * 512 for path in fleet.get_data_directory(server).rglob("*"))
+def check_local_processes(deployment: Deployment) -> Iterator[str]:
+    for server in (server for server in deployment.servers.values() if server.node):
+        paths = deployment.fleet.get_data_directory(server.name).rglob("*")
+        used_bytes = sum(path.stat().st_blocks * 512 for path in paths)
         if used_bytes > (server.generation.capacity_mib + 4) * MIB:
             yield f"size cap exceeded: server={server.name} used_bytes={used_bytes}"
-    for description in fleet.find_crashed_processes():
+    for description in deployment.fleet.find_crashed_processes():
         yield f"process crashed: {description}"
 
 

@@ -17,7 +17,7 @@ from harness.load import LoadProcess, LoadResult, Workload, make_nbd_uri, merge_
 from harness.waiting import wait_until
 from scenario import report
 from scenario.actions import Actions
-from scenario.fleet import Fleet
+from scenario.deployment import Deployment
 from scenario.hosts import HostGroup
 from scenario.monitor import Monitor
 from scenario.selection import SELECTOR_KEYS, ServerSelector
@@ -44,32 +44,32 @@ def validate_event(event: Event) -> None:
 
 
 class ScenarioRun:
-    def __init__(self, scenario: Scenario, hosts: HostGroup, fleet: Fleet) -> None:
+    def __init__(self, scenario: Scenario, hosts: HostGroup, deployment: Deployment) -> None:
         self._scenario = scenario
         self._hosts = hosts
-        self._fleet = fleet
-        self._cli = fleet.cli
-        self._actions = Actions(scenario, fleet, hosts.is_coordinator)
-        self._selector = ServerSelector(fleet, scenario.seed)
+        self._deployment = deployment
+        self._cli = deployment.cli
+        self._actions = Actions(scenario, deployment, hosts.is_coordinator)
+        self._selector = ServerSelector(deployment, scenario.seed)
         self._creation_time = time.monotonic()
         # Unthrottled transfers to all pools at once would saturate the network between hosts.
         self._is_sequential = len(hosts.addresses) > 1
         seeds = [(name, scenario.seed + index) for index, name in enumerate(scenario.pools)]
         self._local_pool_seeds = dict(
-            entry for entry, index in zip(seeds, itertools.cycle(fleet.list_load_hosts())) if index == hosts.index
+            entry for entry, index in zip(seeds, itertools.cycle(deployment.list_load_hosts())) if index == hosts.index
         )
         volume_counts = [scenario.pools[name].gateway_count for name in self._local_pool_seeds]
         gateway_count = max([math.ceil(sum(volume_counts) / VOLUMES_PER_GATEWAY), *volume_counts])
-        self._sockets = [fleet.directory / f"gateway-{index}.sock" for index in range(gateway_count)]
+        self._sockets = [deployment.directory / f"gateway-{index}.sock" for index in range(gateway_count)]
 
     def run(self) -> JsonObject | None:
         """Return the report on the coordinator, and None on the other hosts."""
         with ExitStack() as cleanup:
-            cleanup.callback(self._fleet.kill_processes)
+            cleanup.callback(self._deployment.kill_processes)
             self.start_fleet()
             self.create_pools()
             loads = self._prefill_volumes(cleanup)
-            monitor = Monitor(self._scenario, self._fleet) if self._hosts.is_coordinator else None
+            monitor = Monitor(self._scenario, self._deployment) if self._hosts.is_coordinator else None
             self._run_workloads(loads, monitor)
             if (
                 monitor and len(self._hosts.addresses) > 1
@@ -80,7 +80,7 @@ class ScenarioRun:
             results = self._hosts.gather(self._verify_volumes(loads))
             cold_start_s = round(time.monotonic() - restart_time, 1)
             self._hosts.wait_for_all()
-        failures = self._hosts.gather(list(report.check_local_processes(self._fleet)))
+        failures = self._hosts.gather(list(report.check_local_processes(self._deployment)))
         if not monitor:
             return None
         monitor.failures.update(*failures)
@@ -98,14 +98,14 @@ class ScenarioRun:
             )
 
     def start_fleet(self) -> None:
-        for server in self._fleet.servers.values():
-            self._fleet.start_server(server)
+        for server in self._deployment.servers.values():
+            self._deployment.start_server(server)
         self._hosts.wait_for_all()
         if self._hosts.is_coordinator:
             wait_until(lambda: self._cli.run("cluster", "init"), "cluster init")
-            wait_until(lambda: len(self._cli.list_servers()) == len(self._fleet.servers), "servers to join")
+            wait_until(lambda: len(self._cli.list_servers()) == len(self._deployment.servers), "servers to join")
         self._hosts.wait_for_all()
-        self._log_progress(f"{len(self._fleet.servers)} servers joined")
+        self._log_progress(f"{len(self._deployment.servers)} servers joined")
 
     def create_pools(self) -> None:
         with ThreadPoolExecutor(math.ceil(POOL_CREATION_CONCURRENCY / len(self._hosts.addresses))) as executor:
@@ -159,7 +159,7 @@ class ScenarioRun:
         )
 
     def _prefill_volumes(self, cleanup: ExitStack) -> VolumeLoads:
-        self._fleet.start_gateways(self._sockets)
+        self._deployment.start_gateways(self._sockets)
         loads: VolumeLoads = {}
         for name in self._local_pool_seeds:
             for volume_index in range(self._scenario.pools[name].gateway_count):
@@ -209,18 +209,18 @@ class ScenarioRun:
             names = self._selector.select_servers(event.select, event.label)
             monitor.record_fault(names)
         for name in self._hosts.broadcast(names):
-            action(self._fleet.servers[name], **event.arguments)
+            action(self._deployment.servers[name], **event.arguments)
         self._log_progress(f"{event.action} {' '.join(names[:12]) or event.arguments}")
 
     def _restart_processes(self) -> None:
         self._log_progress("load finished; restarting every process")
-        self._fleet.kill_processes()
+        self._deployment.kill_processes()
         self._hosts.wait_for_all()
-        for server in self._fleet.servers.values():
+        for server in self._deployment.servers.values():
             if server.is_running:
-                self._fleet.start_server(server)
+                self._deployment.start_server(server)
         time.sleep(RESTART_DELAY_S)
-        self._fleet.start_gateways(self._sockets)
+        self._deployment.start_gateways(self._sockets)
 
     def _verify_volumes(self, loads: VolumeLoads) -> JsonObject:
         """Read all data back, and return the result of each pool."""
@@ -232,7 +232,7 @@ class ScenarioRun:
         return {name: dataclasses.asdict(merge_results(parts)) for name, parts in results.items()}
 
     def _build_report(self, monitor: Monitor, raw_results: JsonObject) -> JsonObject:
-        (self._fleet.directory / "results.json").write_text(
+        (self._deployment.directory / "results.json").write_text(
             json.dumps({"loads": raw_results, "pools": monitor.pools, "servers": monitor.servers})
         )
         results = {name: LoadResult(**result) for name, result in raw_results.items()}
@@ -243,7 +243,7 @@ class ScenarioRun:
         )
         failures = {
             *monitor.failures,
-            *report.check_load_results(self._scenario, self._fleet, results),
+            *report.check_load_results(self._scenario, self._deployment, results),
             *report.check_expectations(report.select_expectations(self._scenario), summary),
         }
         return summary | {"failures": sorted(failures)}

@@ -4,7 +4,7 @@ import random
 
 from harness.cli import JsonObject
 from harness.waiting import wait_for_manager, wait_until
-from scenario.fleet import Fleet
+from scenario.deployment import Deployment
 
 ROLE_FIELDS = {"member_of": "members", "standby_of": "standbys", "voter_of": "voters"}
 MOVE_FIELDS = {"move_source_of": "sources", "move_destination_of": "destinations"}
@@ -22,8 +22,8 @@ SELECTOR_KEYS = {
 
 
 class ServerSelector:
-    def __init__(self, fleet: Fleet, seed: int) -> None:
-        self._fleet = fleet
+    def __init__(self, deployment: Deployment, seed: int) -> None:
+        self._deployment = deployment
         self._random = random.Random(seed)
         self._names_by_label: dict[str, list[str]] = {}
 
@@ -33,21 +33,21 @@ class ServerSelector:
         return self._names_by_label[label]
 
     def _resolve_selector(self, selector: JsonObject) -> list[str]:
-        cli = self._fleet.cli
+        cli = self._deployment.cli
         if "during_move_of" in selector:
             self._wait_for_moves(selector["during_move_of"])
         if "label" in selector:
             return self._names_by_label[selector["label"]]
         if "stopped_at" in selector:
-            process_id = self._fleet.stop_points.wait_for_process(selector["stopped_at"])
+            process_id = self._deployment.stop_points.wait_for_process(selector["stopped_at"])
             return [
                 name
-                for name, server in self._fleet.servers.items()
-                if server.process and server.process.pid == process_id
+                for name, server in self._deployment.servers.items()
+                if server.node and server.node.process_id == process_id
             ]
         if "manager_of" in selector:
             return [wait_for_manager(cli, selector["manager_of"])]
-        servers = [server for server in self._fleet.servers.values() if server.is_active]
+        servers = [server for server in self._deployment.servers.values() if server.is_active]
         names = [server.name for server in servers if selector.get("rack_index") in (None, server.rack_index)]
         for key in ROLE_FIELDS.keys() & selector.keys():
             role_names = cli.get_pool(selector[key])[ROLE_FIELDS[key]] or []
@@ -60,5 +60,5 @@ class ServerSelector:
 
     def _wait_for_moves(self, pool_name: str) -> list[JsonObject]:
         return wait_until(
-            lambda: list(self._fleet.cli.get_pool(pool_name)["moves"] or []), f"a move in pool {pool_name}"
+            lambda: list(self._deployment.cli.get_pool(pool_name)["moves"] or []), f"a move in pool {pool_name}"
         )

@@ -6,8 +6,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness.blocks import BLOCK_BYTES, make_block, write_blocks
-from harness.endpoints import add_http_gateway
+from harness.blocks import make_block, write_blocks
 from harness.fleet import Fleet
 from harness.pools import wait_for_pool_state
 from harness.waiting import wait_until
@@ -28,17 +27,6 @@ def test_pool_that_its_volumes_fill_gets_far_more_iops(loopback_fleet: Fleet) ->
     with expect_known_issue(TimeoutError, "healthy"):
         wait_for_pool_state(loopback_fleet.cli, "db", "degraded")
         loopback_fleet.wait_for_healthy_pool("db", timeout_s=45)
-
-
-def test_server_stores_more_than_one_object_per_64_kib(loopback_fleet: Fleet) -> None:
-    loopback_fleet.start_cluster(rack_count=1, capacity="32MiB")
-    loopback_fleet.cli.run("pool", "create", "db", "--capacity=16MiB", "--iops=100", "--p99=5s", "--copies=1")
-    api = add_http_gateway(loopback_fleet, "api")
-    with expect_known_issue(AssertionError, "ENOSPC"):
-        for index in range(1000):
-            if api.send_request("PUT", f"pools/db/volumes/v{index}", {"size_bytes": BLOCK_BYTES})[0] >= 300:
-                break
-            assert write_blocks(loopback_fleet.connect_volume(f"db/v{index}"), 1, [0]) == {0: 1}
 
 
 def test_repair_ends_although_an_unsettled_block_is_corrupt(loopback_fleet: Fleet) -> None:

@@ -29,3 +29,5 @@ Simulated, six seeds with the full prefill and 40 s of load: no refused failover
 
 A standby can still fill up if the repair does not fit. In one generated scenario with three racks, the fastest server of a rack
 failed at 80% sold, and writes waited up to 21 s.
+
+[Reserved space](reserved-space.md) has since replaced these rules.

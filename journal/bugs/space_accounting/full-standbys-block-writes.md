@@ -1,4 +1,4 @@
-# Writes wait for a repair once the standbys are full (open)
+# Writes wait for a repair once the standbys are full
 
 - **Found by:** the developers, in [a generated scenario](../../standby-space.md#what-remains).
 - **How it showed:** with three racks at 80% sold, a server failed, and writes waited up to 21 s.
@@ -12,3 +12,5 @@
   its rack has no third server. We built no case that it helps: a repair already takes any room that holds a shard.
 - **One cause with room in the rack** was [a deadlock of the repair](standby-data-deadlocks-repair.md).
 - **Tests:** `KnownIssue.FullStandbysBlockWrites`, which also checks the degraded state and a read.
+
+[Reserved space](../../reserved-space.md) has since replaced these rules and their tests.

@@ -1,4 +1,4 @@
-# More than one object per 64 KiB fills the block index (open)
+# More than one object per 64 KiB fills the block index
 
 - **Found by:** the developers, as the rest of [an earlier fix](index-full-with-few-volumes.md).
 - **How it showed:** on a disk of 32 MiB, the first write to the 933rd volume of 4 KiB got `ENOSPC`.
@@ -7,3 +7,5 @@
   that work today (`MetadataSpace.RefusesVolumesThatDoNotFit` failed). The limit belongs to a server, not to a pool.
 - **Not built:** an object count in the bids and grants, which repairs and moves would have to obey too.
 - **Test:** `tests/reproductions/small_objects_fill_index.py`, expected to fail.
+
+[Reserved space](../../reserved-space.md) has since replaced these rules and their tests.

@@ -1,4 +1,4 @@
-# Standby data deadlocked a repair that fits (partly open)
+# Standby data deadlocked a repair that fits
 
 - **Found by:** the developers, while writing a test for `ENOSPC` during a repair.
 - **How it showed:** three racks had two servers each, and were 40% to 50% sold. After one server failed, half of the shards
@@ -18,3 +18,5 @@ Tenants' writes reach every new replica, and with two copies also its standby. I
 the store still fills, and the repair stalls. In simulation that took a repair that fills its server to 92% or more: 9 of 24 such
 runs stalled, and none of 8 at 91% (`KnownIssue.WritesThatOutrunTheBackfillsStallARepair`). The manager would have to start only as many
 moves as fit beside the standby data. There was no time to build that.
+
+[Reserved space](../../reserved-space.md) has since replaced these rules and their tests.

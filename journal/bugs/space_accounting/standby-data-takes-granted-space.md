@@ -12,3 +12,5 @@
 - **Failed attempt** (3315c78a): no borrowing. The other pool's writes then succeeded
   (`StandbyData.KnownIssueBorrowedSpaceFailsTheWritesOfAnotherPool`), but those of the first failed after 5 MiB instead of 22, on nearly empty disks.
 - **Tests:** `StandbyData`, `tests/reproductions/standby_data_takes_granted_space.py`.
+
+[Reserved space](../../reserved-space.md) has since replaced these rules and their tests.

@@ -18,3 +18,5 @@
   as before. A plan that an earlier version raised stays until the next change of the target.
 - **Tests:** `FragmentedPool`, `VolumeAllocation.LastStripeOnAFullShardGrowsOnlyWithItsGrant`,
   `tests/reproductions/volume_exceeds_shard_grant.py`.
+
+[Reserved space](../../reserved-space.md) has since replaced these rules and their tests.

@@ -29,7 +29,7 @@ Task<bool> probe_unwritten_blocks(Ownership& ownership, BlockRange blocks, Reque
   Ownership::Wakeup wakeup(ownership);
   VersionDetector detector;
   MemberRequests probes(ownership, replication::FrameType::kProbe, blocks, options, wakeup, &detector);
-  // An aborted write counts too, because its holder still stores it.
+  // An aborted write reappears if its holder runs out of space.
   probes.get_header().probe_flags = replication::RequestHeader::kStoredVersions;
   for (const size_t index : MemberIndices(members)) probes.send_request(index);
   while (!detector.has_version && !ownership.has_ended() && probes.get_failed().none()) {

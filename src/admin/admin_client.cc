@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "admin/cluster_recovery.h"
 #include "admin/manager_attempt.h"
 #include "base/credential_identity.h"
 #include "base/log.h"
@@ -85,53 +86,6 @@ Status translate_manager_status(const Status& status) {
   return absl::IsUnknown(status) ? absl::UnavailableError(status.message()) : status;
 }
 
-// Whether a server that is not removed may hold a replica of `pool`. The directory's entry may omit the members.
-// Fails if such a server is down, because it could later serve its data as that of a new pool with the same name.
-Task<Result<bool>> may_have_members(membership::FleetClient& fleet, directory::DirectoryClient& directory,
-                                    proto::PoolRef pool) {
-  const auto may_be_member = [&](const proto::ServerRecord& record) {
-    return pool.members().empty() ? !membership::is_alive(record)
-                                  : std::ranges::count(pool.members(), record.server().name()) > 0;
-  };
-  const Result<std::vector<proto::ServerRecord>> servers = co_await fleet.list_servers();
-  FEDPOOL_CO_RETURN_IF_ERROR(servers.status());
-  for (const proto::ServerRecord& record : *servers) {
-    if (!may_be_member(record) || membership::is_alive(record)) continue;
-    co_return absl::FailedPreconditionError(
-        fmt::format("{} is down and could serve the deleted data of pool {}; restart or remove it",
-                    record.server().name(), pool.name()));
-  }
-  if (std::ranges::any_of(*servers, may_be_member)) co_return true;
-  co_return (co_await directory.fetch_layout(pool.name())).ok();
-}
-
-// Replaces the advice to restart or remove the silent voters of a pool if all of them are removed already.
-Task<std::vector<proto::PoolStatus>> report_removed_voters(rpc::Endpoint& endpoint, membership::FleetClient& fleet,
-                                                           std::vector<proto::PoolStatus> pools) {
-  auto silent_pools = pools | std::views::filter(pool::has_only_silent_voters);
-  if (silent_pools.empty()) co_return pools;
-  proto::FindRemovedServersRequest request;
-  for (const proto::PoolStatus& pool : silent_pools) {
-    for (const proto::ServerRef& voter : pool.voters()) request.add_server_ids(voter.server_id());
-  }
-  const auto contact = co_await fleet.get_cluster_record();
-  if (!contact.ok()) co_return pools;
-  const auto response = co_await endpoint.call(contact->server().address(), request);
-  if (!response.ok()) co_return pools;
-  const std::set<uint64_t> removed_ids(response->removed_server_ids().begin(), response->removed_server_ids().end());
-  for (proto::PoolStatus& pool : silent_pools) {
-    if (!std::ranges::all_of(pool.voters(), [&](const auto& voter) { return removed_ids.contains(voter.server_id()); }))
-      continue;
-    pool.clear_reasons();
-    pool.add_reasons(
-        fmt::format("every voter of the pool is removed: a surviving member restores the pool once no server is down, "
-                    "and after `fedpool cluster init` if the directory's voters are all removed as well; only if every "
-                    "member is removed too, its data is lost, and `fedpool pool delete {} --force` frees its name",
-                    pool.name()));
-  }
-  co_return pools;
-}
-
 }  // namespace
 
 proto::PoolTarget make_target(const TargetChange& fields) {
@@ -177,6 +131,12 @@ Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
 
 Task<Result<directory::InitResult>> AdminClient::initialize_cluster() {
   return directory::initialize_cluster(runtime_, endpoint_, join_addresses_);
+}
+
+Task<Result<proto::RecoveryPlan>> AdminClient::recover_cluster(std::string pool_name, std::optional<uint64_t> plan_id) {
+  ClusterRecovery recovery(runtime_, endpoint_, fleet_, directory_, std::move(pool_name));
+  if (plan_id) co_return co_await recovery.execute_plan(*plan_id);
+  co_return co_await recovery.make_plan();
 }
 
 Task<Result<ClusterStatus>> AdminClient::get_cluster_status(PoolDetail detail) {
@@ -234,10 +194,6 @@ Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_na
   co_return response->target();
 }
 
-Task<Status> AdminClient::accept_loss(std::string pool_name) {
-  co_return (co_await call_manager(pool_name, proto::AcceptLossRequest())).status();
-}
-
 Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced, std::string* warning) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
@@ -250,26 +206,9 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced, std
   if (absl::IsNotFound((co_await directory_.find_pool_by_id(PoolId{pool->pool_id()})).status())) {
     co_return absl::OkStatus();
   }
-  if (!is_forced) {
-    co_return absl::UnavailableError(get_message(status) +
-                                     "; if all of its voters are removed, delete it with --force");
-  }
-  const auto contact = co_await fleet_.get_cluster_record();
-  if (!contact.ok()) co_return status;
-  const Result<bool> has_members = co_await may_have_members(fleet_, directory_, *pool);
-  if (!has_members.ok())
-    co_return absl::UnavailableError(get_message(status) + "; " + get_message(has_members.status()));
-  proto::DeleteVoterlessPoolRequest request;
-  request.set_name(pool_name);
-  request.set_expected_pool_id(pool->pool_id());
-  request.set_is_forced(true);
-  const auto response = co_await endpoint_.call(contact->server().address(), request, kServerTimeout);
-  if (!response.ok()) co_return status;
-  if (!*has_members) co_return absl::OkStatus();
   co_return absl::UnavailableError(
-      fmt::format("the deletion of pool {} is recorded but not confirmed: a member that is not removed may serve its "
-                  "data until it reaches the directory",
-                  pool_name));
+      get_message(status) +
+      "; if its voters are gone for good, run `fedpool server remove` and `fedpool cluster recover`");
 }
 
 Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string pool_name,
@@ -288,7 +227,7 @@ Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   if (!pool.ok()) co_return pool.status();
   std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool});
   co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
-  co_return (co_await report_removed_voters(endpoint_, fleet_, std::move(statuses))).front();
+  co_return statuses.front();
 }
 
 Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail detail, Page* page) {
@@ -298,7 +237,7 @@ Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail 
   std::vector<proto::PoolStatus> statuses =
       co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.omits_lists = detail == PoolDetail::kSummary});
   co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
-  co_return co_await report_removed_voters(endpoint_, fleet_, std::move(statuses));
+  co_return statuses;
 }
 
 template <typename Request>

@@ -12,6 +12,7 @@
 #include "directory/directory_client.h"
 #include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
+#include "pool/recovery.pb.h"
 #include "rpc/cluster_secret.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
@@ -100,6 +101,10 @@ class AdminClient {
   AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::vector<Address>& join_addresses);
 
   Task<Result<directory::InitResult>> initialize_cluster();
+  // Returns the plan of `cluster recover`, for all pools if `pool_name` is empty. With `plan_id`, it executes that
+  // plan. See admin/cluster_recovery.h.
+  Task<Result<proto::RecoveryPlan>> recover_cluster(std::string pool_name = "",
+                                                    std::optional<uint64_t> plan_id = std::nullopt);
   Task<Result<ClusterStatus>> get_cluster_status(PoolDetail detail = PoolDetail::kFull);
 
   Task<Result<std::vector<proto::ServerRecord>>> list_servers();
@@ -117,7 +122,8 @@ class AdminClient {
   // which check_maintenance() may have missed. A failed call restores the previous windows. The window of a call that
   // is cancelled before its admission expires within 30 s.
   Task<Status> set_maintenance(ServerSelection selection, Duration duration, bool is_forced = false);
-  // Declares that the server and its disk are permanently gone. Refuses a server that is running and not drained.
+  // Makes the pools replace the server at once, and changes no quorum. Refuses a server that is running and not
+  // drained.
   Task<Status> remove_server(std::string server_name);
   // Removes no server if one of them is refused.
   Task<Status> remove_servers(std::vector<std::string> server_names);
@@ -134,8 +140,6 @@ class AdminClient {
   // Returns the new target once it is committed.
   Task<Result<proto::PoolTarget>> set_pool_target(std::string pool_name, TargetChange change,
                                                   std::string* warning = nullptr);
-  // See proto::AcceptLossRequest.
-  Task<Status> accept_loss(std::string pool_name);
   // Deletes the volumes too. Unless `is_forced`, fails with kFailedPrecondition while one is attached, as
   // delete_volume() does.
   Task<Status> delete_pool(std::string pool_name, bool is_forced = false, std::string* warning = nullptr);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "admin/cluster_recovery.h"
 #include "admin/json_views.h"
 #include "admin/metrics.h"
 
@@ -71,6 +72,16 @@ Reply initialize_cluster(const ApiCall& call) {
   const Result<directory::InitResult> result = co_await call.admin.initialize_cluster();
   if (!result.ok()) co_return result.status();
   co_return make_creation_response(result->is_new ? CreateOutcome::kCreated : CreateOutcome::kAlreadyExists);
+}
+
+Reply plan_recovery(const ApiCall& call) {
+  co_return make_response(co_await call.admin.recover_cluster(call.pool_name));
+}
+
+Reply confirm_recovery(const ApiCall& call) {
+  const Result<uint64_t> plan_id = parse_plan_id(call.names[0]);
+  if (!plan_id.ok()) co_return plan_id.status();
+  co_return make_response(co_await call.admin.recover_cluster(call.pool_name, *plan_id));
 }
 
 ServerSelection select_server(const ApiCall& call) { return {.names = call.names}; }
@@ -156,8 +167,6 @@ Reply delete_pool(const ApiCall& call) {
   co_return make_response(co_await call.admin.delete_pool(call.names[0], call.is_forced, call.warning));
 }
 
-Reply accept_loss(const ApiCall& call) { co_return make_response(co_await call.admin.accept_loss(call.names[0])); }
-
 Reply list_pool_events(const ApiCall& call) {
   co_return make_response(co_await call.admin.list_pool_events(call.names[0]));
 }
@@ -223,6 +232,8 @@ std::span<const ApiRoute> get_api_routes() {
       {"GET", "/api/v1/cluster", get_cluster},
       {"PUT", "/api/v1/cluster", initialize_cluster},
       {"PUT", "/api/v1/cluster/confirmation", confirm_running_servers},
+      {"GET", "/api/v1/cluster/recovery", plan_recovery, {}, {}, {"pool"}},
+      {"POST", "/api/v1/cluster/recovery/{plan_id}", confirm_recovery, {}, {}, {"pool"}},
       {"GET", "/api/v1/servers", list_servers, {}, {}, kPageParameters},
       {"GET", "/api/v1/servers/{server}", get_server},
       {"DELETE", "/api/v1/servers/{server}", remove_server},
@@ -261,7 +272,6 @@ std::span<const ApiRoute> get_api_routes() {
        {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent"}},
       {"DELETE", "/api/v1/pools/{pool}", delete_pool, {}, {}, {"force"}},
       {"GET", "/api/v1/pools/{pool}/events", list_pool_events},
-      {"POST", "/api/v1/pools/{pool}/accept-loss", accept_loss},
       {"GET", "/api/v1/pools/{pool}/slo", get_pool_slo, {}, {}, {"since_s"}},
       {"GET", "/api/v1/pools/{pool}/volumes", list_volumes, {}, {}, kPageParameters},
       {"GET", "/api/v1/pools/{pool}/volumes/{volume}", get_volume},

@@ -15,6 +15,7 @@ struct ApiCall {
   std::vector<std::string> names;
   // The fields of the body. Those that end in "_ms" are converted to microseconds.
   std::map<std::string, uint64_t> fields;
+  std::string pool_name;  // Of the query; empty if it has none.
   bool is_dry_run = false;
   bool is_forced = false;
   uint32_t since_s = kDefaultSloDuration / 1s;

@@ -57,6 +57,7 @@ std::optional<std::vector<std::string>> match_path(const ApiRoute& route, const 
 }
 
 Status parse_query_value(const std::string& name, const std::string& text, ApiCall& call) {
+  if (name == "pool") return validate_name(call.pool_name = text);
   if (name == "after") return validate_name(call.page.after_name = text);
   if (name == "dry_run" || name == "force") {
     const bool is_valid = absl::SimpleAtob(text, name == "force" ? &call.is_forced : &call.is_dry_run);

@@ -27,6 +27,7 @@ Json make_json(const proto::PoolCredential& credential);
 Json make_json(const GatewayCredential& credential);
 Json make_json(const GatewayRevocation& revocation);
 Json make_json(const ClusterStatus& status);
+Json make_json(const proto::RecoveryPlan& plan);
 inline Json make_json(const std::string& text) { return text; }
 
 template <typename Element>

@@ -39,13 +39,14 @@ Task<Status> show_status(Session session) {
 
 CommandGroup make_cluster_commands() {
   return {"cluster",
-          "Initialize and inspect a cluster, or run one on this machine",
+          "Initialize, inspect and recover a cluster, or run one on this machine",
           {make_cluster_up_command(),
            make_cluster_down_command(),
            {.name = "init",
             .summary = "Initialize a new cluster",
             .details = "Run it once, after the first servers have started. Repeating it has no effect.",
             .run = run_in_session<initialize_cluster>},
+           make_cluster_recover_command(),
            {.name = "status",
             .summary = "Summarize servers, headroom, pools and repairs",
             .parameters = {make_json_parameter(),

@@ -25,6 +25,7 @@ inline constexpr std::string_view kRemovalExitMessage =
 Command make_server_run_command();
 Command make_gateway_run_command();
 Command make_cluster_up_command();
+Command make_cluster_recover_command();
 Command make_cluster_down_command();
 
 }  // namespace fedpool::cli

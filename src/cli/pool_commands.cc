@@ -37,13 +37,6 @@ Task<Status> set_pool_target(Session session) {
   co_return absl::OkStatus();
 }
 
-Task<Status> accept_loss(Session session) {
-  const std::string name = session.arguments.get_text("NAME");
-  co_return print_on_success(co_await session.admin.accept_loss(name),
-                             "Pool {} continues with the data that remains; check the file systems on its volumes",
-                             name);
-}
-
 Task<Status> list_pools(Session session) { co_return session.print_result(co_await session.admin.list_pools()); }
 
 Task<Status> show_pool(Session session) {
@@ -123,12 +116,6 @@ CommandGroup make_pool_commands() {
             .summary = "Show why each recent move happened, and its bids",
             .parameters = {name, make_json_parameter()},
             .run = run_in_session<list_pool_events>},
-           {.name = "accept-loss",
-            .summary = "Give up the writes that only removed servers or old disks held",
-            .details = "The shards that no returning server can restore serve again. Their blocks may then read as "
-                       "earlier contents or as zeros. This cannot be undone. Exits 1 if there is no such shard.",
-            .parameters = {name},
-            .run = run_in_session<accept_loss>},
            {.name = "slo",
             .summary = "Show the 10 s windows in which a pool met and missed its target",
             .details = "A window is missed if a request failed, or if over 1% of the requests within the budget "

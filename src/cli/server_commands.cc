@@ -140,11 +140,11 @@ CommandGroup make_server_commands() {
                        {.name = "--all", .help = "Confirm every running server"}},
         .run = run_in_session<confirm_servers>},
        {.name = "remove",
-        .summary = "Declare that a server and its disk are permanently gone",
-        .details = "Its pools stop waiting for it, and those that have lost a majority continue from the surviving "
-                   "copies. The disk can never rejoin. "
-                   "A server that is running must be drained first. If the server has returned with an empty disk, "
-                   "only its former identity is removed.",
+        .summary = "Replace an absent or drained server at once, and forget it",
+        .details =
+            "Starts its repairs and changes no quorum. If the server returns, it is drained and then exits. A pool "
+            "that has lost a majority needs 'fedpool cluster recover' afterwards. A server that is running must be "
+            "drained first. If the server has returned with an empty disk, only its former identity is removed.",
         .parameters = {names},
         .run = run_in_session<remove_servers>}}};
 }

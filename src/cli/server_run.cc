@@ -31,7 +31,6 @@ uint32_t compute_host_id() {
 
 constexpr Duration kSlowdownPollInterval = 250ms;
 constexpr Duration kDevicePollInterval = 250ms;
-constexpr Duration kRemovalPollInterval = 3s;
 
 std::string get_server_name(const Arguments& arguments) {
   if (arguments.contains("--name")) return arguments.get_text("--name");
@@ -45,15 +44,6 @@ Task<> follow_slowdown_file(Runtime& runtime, EmulatedDevice& device, DeviceProf
     const int factor = std::clamp<uint64_t>(parse_count(read_small_file(path).value_or("")).value_or(1), 1, 100'000);
     device.set_profile({profile.iops / factor, profile.bandwidth_bytes_per_second / factor, profile.latency * factor});
   }
-}
-
-Task<> wait_until_removed(Runtime& runtime, server::Server& server) {
-  const auto is_removed = [&] { return server.get_membership().is_removed(ServerId{server.get_ref().server_id()}); };
-  if (is_removed()) co_return;
-  while (!is_removed()) co_await sleep_until(runtime, runtime.get_next_tick(kRemovalPollInterval));
-  // This server may be the only one that knows of the removal so far.
-  co_await sleep_for(runtime, kRemovalPollInterval);
-  co_await server.wait_for_repairs();
 }
 
 Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::ServerOptions options,
@@ -80,7 +70,7 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
     request_stop(absl::OkStatus());
   });
   scope.spawn([&]() -> Task<> {
-    co_await wait_until_removed(runtime, **server);
+    co_await (*server)->wait_for_removal();
     request_stop(absl::InvalidArgumentError(fmt::format("server {} {}", options.name, kRemovalExitMessage)));
   });
   while (!exit_status) co_await stop_requested.wait();

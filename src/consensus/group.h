@@ -47,8 +47,7 @@ class StateMachine {
 // other code; its pending tasks then fail with kUnavailable.
 //
 // The leader keeps six responsive voters, in distinct racks as far as racks allow. A voter is replaced when it drains,
-// is removed, or has been silent for about four seconds. If removed servers leave the voters without a majority, the
-// others rebuild the group as soon as all of them are reachable, and find_newer_replicas() finds none.
+// is removed, or has been silent for about four seconds. Only a proto::RebuildGroupRequest lets a minority continue.
 class Group {
  public:
   virtual ~Group() = default;

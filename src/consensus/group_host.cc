@@ -27,7 +27,9 @@ class Host final : public GroupHost, private ReplicaOwner {
         deliver_method_(context.endpoint.serve<DeliverRequest>(
             [this](DeliverRequest request) { return handle_delivery(std::move(request)); })),
         find_leader_method_(context.endpoint.serve<proto::FindLeaderRequest>(
-            [this](const proto::FindLeaderRequest& request) { return describe_replica(request); })) {
+            [this](const proto::FindLeaderRequest& request) { return describe_replica(request); })),
+        rebuild_method_(context.endpoint.serve<proto::RebuildGroupRequest>(
+            [this](proto::RebuildGroupRequest request) { return permit_rebuild(std::move(request)); })) {
     tombstones_.ParseFromString(context.metadata.get_metadata(kTombstonesKey).value_or(""));
   }
 
@@ -69,6 +71,22 @@ class Host final : public GroupHost, private ReplicaOwner {
 
   [[nodiscard]] size_t get_group_count() const override {
     return std::ranges::count_if(replicas_, [](const auto& entry) { return entry.second->has_state_machine(); });
+  }
+
+  [[nodiscard]] std::vector<proto::GroupReplicaState> list_replicas() const override {
+    std::vector<proto::GroupReplicaState> states;
+    for (const auto& [group_id, replica] : replicas_) {
+      const RaftNode& node = replica->get_node();
+      if (!replica->has_state_machine() || !node.may_campaign()) continue;
+      proto::GroupReplicaState& state = states.emplace_back();
+      state.set_group_id(to_number(group_id));
+      state.set_group_kind(to_number(replica->get_kind()));
+      *state.mutable_position() = to_message(node.get_log().get_last_position());
+      *state.mutable_config() = node.get_log().get_config();
+      state.set_is_leader(replica->is_leader());
+      state.set_is_recovering(node.is_recovering());
+    }
+    return states;
   }
 
   void set_commit_observer(CommitObserver observer) override { commit_observer_ = std::move(observer); }
@@ -171,7 +189,7 @@ class Host final : public GroupHost, private ReplicaOwner {
   }
 
   void send_message(const GroupReplica& replica, OutgoingMessage message) override {
-    if (context_.membership.is_removed(get_server_id(message.recipient))) return;
+    if (context_.membership.is_fenced(get_server_id(message.recipient))) return;
     DeliverRequest request;
     request.set_recipient_id(message.recipient.server_id());
     request.set_sender_incarnation(to_number(context_.monitor.get_local_state().incarnation));
@@ -196,7 +214,7 @@ class Host final : public GroupHost, private ReplicaOwner {
     const GroupId group_id{request.group_id()};
     const GroupKind kind{request.group_kind()};
     if (request.recipient_id() != context_.monitor.get_local_state().server.server_id() ||
-        context_.membership.is_removed(get_server_id(sender)) || !factories_.contains(kind) ||
+        context_.membership.is_fenced(get_server_id(sender)) || !factories_.contains(kind) ||
         stopping_groups_.contains(group_id)) {
       co_return absl::FailedPreconditionError("this server does not accept the Raft message");
     }
@@ -233,6 +251,15 @@ class Host final : public GroupHost, private ReplicaOwner {
     co_return response;
   }
 
+  Task<Result<proto::RebuildGroupRequest::Response>> permit_rebuild(proto::RebuildGroupRequest request) {
+    const std::set<ServerId> lost_ids = membership::to_server_ids(request.lost_server_ids());
+    FEDPOOL_CO_RETURN_IF_ERROR(context_.membership.check_fenced(lost_ids));
+    if (GroupReplica* replica = find_replica(GroupId{request.group_id()})) {
+      replica->permit_rebuild(lost_ids, membership::to_server_ids(request.skipped_server_ids()));
+    }
+    co_return proto::RebuildGroupRequest::Response();
+  }
+
   GroupReplica* find_replica(GroupId group_id) {
     const auto entry = replicas_.find(group_id);
     return entry == replicas_.end() ? nullptr : entry->second.get();
@@ -253,6 +280,7 @@ class Host final : public GroupHost, private ReplicaOwner {
   CommitObserver commit_observer_;
   rpc::Registration deliver_method_;
   rpc::Registration find_leader_method_;
+  rpc::Registration rebuild_method_;
   TaskScope tasks_;
 };
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "consensus/consensus.pb.h"
 #include "consensus/group.h"
 #include "consensus/raft.pb.h"
 #include "health/peer_monitor.h"
@@ -37,6 +38,8 @@ class GroupHost {
   // Stores such a tombstone, unless this server has a replica, which leaves one when the group ends.
   virtual Task<Status> record_destruction(GroupId group_id) = 0;
   [[nodiscard]] virtual size_t get_group_count() const = 0;
+  // Omits the replicas that can win no election.
+  [[nodiscard]] virtual std::vector<proto::GroupReplicaState> list_replicas() const = 0;
   // Calls `observer` before a replica applies a committed entry, whose index is Group::get_applied_index().
   virtual void set_commit_observer(CommitObserver observer) = 0;
 

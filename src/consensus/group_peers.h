@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "consensus/raft_recovery.h"
@@ -18,6 +19,10 @@ class GroupPeers final : public PeerView {
       : monitor_(monitor), membership_(membership), disk_evidence_(disk_evidence), listener_(std::move(listener)) {}
 
   void set_watched_servers(const std::vector<proto::ServerRef>& servers);
+  // Returns whether the set has changed.
+  bool set_lost_servers(const std::set<ServerId>& server_ids) {
+    return std::exchange(lost_ids_, server_ids) != server_ids;
+  }
   // On the first follower outside its rack, makes the watch of `leader_id` urgent on behalf of all `voters`.
   void watch_leader(ServerId leader_id, const std::vector<proto::ServerRef>& voters);
   [[nodiscard]] const health::PeerState* find_state(ServerId server_id) const { return monitor_.find_state(server_id); }
@@ -26,7 +31,7 @@ class GroupPeers final : public PeerView {
   // True for a server that is not watched.
   [[nodiscard]] bool is_responsive(ServerId server_id) const override;
   void update_address(proto::ServerRef& server) const override { server = get_current_reference(server); }
-  [[nodiscard]] bool is_removed(ServerId server_id) const override { return membership_.is_removed(server_id); }
+  [[nodiscard]] bool is_lost(ServerId server_id) const override { return lost_ids_.contains(server_id); }
   [[nodiscard]] bool is_replaced(ServerId server_id) const override;
 
  private:
@@ -34,6 +39,7 @@ class GroupPeers final : public PeerView {
   const membership::Membership& membership_;
   const proto::DiskEvidence& disk_evidence_;
   std::function<void()> listener_;
+  std::set<ServerId> lost_ids_;
   std::map<ServerId, std::unique_ptr<health::PeerWatch>> watches_;
 };
 

@@ -71,6 +71,12 @@ void GroupReplica::handle_evidence_change() {
   iteration_timer_.post();
 }
 
+void GroupReplica::permit_rebuild(const std::set<ServerId>& lost_ids, const std::set<ServerId>& skipped_ids) {
+  const bool has_new_skipped_ids = std::exchange(skipped_ids_, skipped_ids) != skipped_ids;
+  if (peers_.set_lost_servers(lost_ids) || has_new_skipped_ids) search_scope_.cancel_all();
+  iteration_timer_.post();
+}
+
 void GroupReplica::probe_servers(const std::vector<proto::ServerRef>& servers) {
   node_.probe_servers(servers);
   iteration_timer_.post();
@@ -235,6 +241,10 @@ void GroupReplica::run_iteration() {
   if (!leadership_ && node_.is_leader()) begin_leadership();
   if (!stop_reason_ && state_machine_) notify_state_machine();
   update_watches();
+  if (is_current() && !is_recovering()) {
+    peers_.set_lost_servers({});
+    skipped_ids_.clear();
+  }
   if (!node_.needs_search()) {
     search_scope_.cancel_all();
     awaited_servers_.clear();
@@ -361,6 +371,7 @@ Task<> GroupReplica::search_moved_group() {
     ReplicaQuery query{.group_id = group_id_,
                        .local_address = context_.monitor.get_local_state().server.address(),
                        .position = node_.get_log().get_last_position(),
+                       .skipped_ids = skipped_ids_,
                        .handle_silence = std::bind_front(&GroupReplica::set_awaited_servers, this),
                        // The verdict lasts until a reboot, but a replica that has recovered is not old.
                        .is_disk_old = context_.disk_evidence.is_rolled_back() && node_.is_recovering(),

@@ -48,6 +48,8 @@ class GroupReplica final : public Group {
   void bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters, Bootstrap bootstrap);
   void handle_message(const proto::RaftMessage& message);
   void handle_evidence_change();
+  // See proto::RebuildGroupRequest.
+  void permit_rebuild(const std::set<ServerId>& lost_ids, const std::set<ServerId>& skipped_ids);
   void record_free_bytes(ServerId server_id, uint64_t free_bytes);
   void record_compact_reader(ServerId server_id);
   // Returns false if this server still leads although another voter could.
@@ -148,6 +150,7 @@ class GroupReplica final : public Group {
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
   std::set<ServerId> compact_reader_ids_;  // The voters and learners that accept compact snapshots.
   std::set<std::string> awaited_servers_;
+  std::set<ServerId> skipped_ids_;  // See proto::RebuildGroupRequest.
   std::optional<ReplicaOwner::StopReason> stop_reason_;
   LeadershipPtr leadership_;
   std::optional<VoterMaintainer> maintainer_;  // Present together with leadership_.

@@ -218,7 +218,7 @@ bool RaftNode::is_log_complete() const {
 void RaftNode::maybe_finish_recovery() {
   if (recovery_ && FEDPOOL_PLANTED_BUG("consensus.skip_recovery")) finish_recovery();
   if (!recovery_ || !is_log_complete()) return;
-  // The removed voters and an earlier session of this replica may have deposed a leader that has lost its majority.
+  // The lost voters and an earlier session of this replica may have deposed a leader that has lost its majority.
   const bool has_leader_log = leader_ && !has_lost_majority() && log_.get_last_position() >= leader_position_;
   if (!has_leader_log && !recovery_->is_conclusive(log_.get_last_position(), log_.get_config())) return;
   finish_recovery();
@@ -306,7 +306,7 @@ void RaftNode::maybe_dismiss_orphan() {
   });
   const bool is_obsolete = committed_position > log_.get_last_position() && !may_have_quorum;
   const bool has_no_candidate = includes_all_voters(log_.get_config(), [&](ServerId server_id) {
-    return peer_dismissal_positions_.contains(server_id) || (server_id != local_id_ && detector_.is_removed(server_id));
+    return peer_dismissal_positions_.contains(server_id) || (server_id != local_id_ && detector_.is_lost(server_id));
   });
   // No quorum needs the log of a server that is not a voter, and a leader can add it again.
   if (is_obsolete || has_no_candidate || (!may_campaign() && !may_have_quorum)) dismiss_replica(committed_position);
@@ -403,8 +403,8 @@ void RaftNode::handle_vote(const Message& message) {
 }
 
 uint64_t RaftNode::get_search_number() const {
-  const auto is_removed = [&](const proto::ServerRef& voter) { return detector_.is_removed(get_server_id(voter)); };
-  return search_invalidation_count_ + std::ranges::count_if(list_voters(log_.get_config()), is_removed);
+  const auto is_lost = [&](const proto::ServerRef& voter) { return detector_.is_lost(get_server_id(voter)); };
+  return search_invalidation_count_ + std::ranges::count_if(list_voters(log_.get_config()), is_lost);
 }
 
 bool RaftNode::has_conclusive_vote(ServerId voter_id) const {
@@ -420,7 +420,7 @@ bool RaftNode::check_election_won() {
   const proto::RaftConfig& config = log_.get_config();
   const auto has_voted = [&](ServerId server_id) { return granted_votes_.contains(server_id); };
   if (has_lost_majority()) {
-    const auto is_settled = [&](ServerId server_id) { return has_voted(server_id) || detector_.is_removed(server_id); };
+    const auto is_settled = [&](ServerId server_id) { return has_voted(server_id) || detector_.is_lost(server_id); };
     if (!includes_all_voters(config, is_settled)) return false;
     if (has_every_commit()) return true;
   } else {
@@ -530,7 +530,7 @@ std::optional<LogSummary> RaftNode::summarize_log(uint64_t applied_index) const 
 LogPosition RaftNode::get_commit_position() const { return {log_.get_term(get_commit_index()), get_commit_index()}; }
 
 bool RaftNode::has_lost_majority() const {
-  return !includes_majority(log_.get_config(), [&](ServerId server_id) { return !detector_.is_removed(server_id); });
+  return !includes_majority(log_.get_config(), [&](ServerId server_id) { return !detector_.is_lost(server_id); });
 }
 
 TimePoint RaftNode::get_contact_deadline(ServerId server_id, TimePoint message_time) const {

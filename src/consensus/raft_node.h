@@ -60,7 +60,7 @@ class RaftNode {
   // Whether the voters cannot prove that their config is the latest, so that an election could fork the group. The
   // caller must then search all servers for a newer log.
   [[nodiscard]] bool needs_search() const { return !leader_ && (has_inconclusive_majority_ || has_lost_majority()); }
-  // Increases when a voter may have forgotten a newer log, or is removed, and when a leader appears.
+  // Increases when a voter may have forgotten a newer log, or is lost, and when a leader appears.
   [[nodiscard]] uint64_t get_search_number() const;
   // A search that started at `search_number` has found no newer log. Permits the election until that number changes.
   void record_complete_search(uint64_t search_number) { completed_search_number_ = search_number; }

@@ -76,7 +76,7 @@ void RaftNode::become_leader() {
     proto::RaftConfig config;
     config.set_rebuild_count(log_.get_config().rebuild_count() + (has_every_commit() ? 0 : 1));
     for (const proto::ServerRef& voter : list_voters(log_.get_config())) {
-      if (!detector_.is_removed(get_server_id(voter))) *config.add_voters() = voter;
+      if (!detector_.is_lost(get_server_id(voter))) *config.add_voters() = voter;
     }
     if (!is_voter(config, local_id_)) *config.add_voters() = local_server_;
     append_config(std::move(config));

@@ -26,7 +26,7 @@ bool RaftRecovery::is_log_complete(LogPosition position, const proto::RaftConfig
   // After a power loss every voter is recovering. Several disks may be old, so no report is left out.
   const bool has_enough_reports = intersects_every_majority(config, local_id_, is_covered);
   return includes_all_voters(config, [&](ServerId server_id) {
-    if (server_id == local_id_ || is_covered(server_id) || detector_.is_removed(server_id)) return true;
+    if (server_id == local_id_ || is_covered(server_id) || detector_.is_lost(server_id)) return true;
     // A lost disk never reports, and it is the one disk fault that the group tolerates. An earlier report still counts.
     if (detector_.is_replaced(server_id) && !has_report(server_id)) return true;
     return has_enough_reports && (!has_report(server_id) || !detector_.is_responsive(server_id));

@@ -15,8 +15,8 @@ class PeerView {
 
   // Affects liveness only.
   [[nodiscard]] virtual bool is_responsive(ServerId server_id) const = 0;
-  // The server is permanently gone, and its messages are no longer delivered.
-  [[nodiscard]] virtual bool is_removed(ServerId server_id) const = 0;
+  // A confirmed recovery plan lets this group continue without the server, whose messages are no longer delivered.
+  [[nodiscard]] virtual bool is_lost(ServerId server_id) const = 0;
   // The server answers under a new identity, so the disk of `server_id` is lost.
   [[nodiscard]] virtual bool is_replaced(ServerId /*server_id*/) const { return false; }
   // Replaces the address of `server` if a later one is known.
@@ -36,7 +36,7 @@ class RaftRecovery {
   // Whether a log that ends at `position`, with `config` in force, has every entry that was committed with the help of
   // an earlier session.
   [[nodiscard]] bool is_log_complete(LogPosition position, const proto::RaftConfig& config) const;
-  // Whether other voters' logs prove is_log_complete(). A removed or replaced voter, or one without a log, may have
+  // Whether other voters' logs prove is_log_complete(). A lost or replaced voter, or one without a log, may have
   // been the only other one that knew of a later config, and the only voter of a group has nobody to ask.
   [[nodiscard]] bool is_conclusive(LogPosition position, const proto::RaftConfig& config) const;
 

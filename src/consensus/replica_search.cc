@@ -14,11 +14,14 @@ class SearchPass {
       : endpoint_(endpoint),
         membership_(membership),
         query_(query),
-        poll_(runtime, endpoint, membership, query.local_address, std::bind_front(&SearchPass::query_server, this)) {}
+        poll_(runtime, endpoint, membership, query.local_address, std::bind_front(&SearchPass::query_server, this)) {
+    poll_.skip_servers(query.skipped_ids);
+  }
 
   Task<> collect_answers() {
     while (true) {
       std::set<std::string> silent_names = co_await poll_.ask_servers(query_.published_voters);
+      silent_names.merge(list_silent_majority());
       if (newer_replicas_.empty()) silent_names.merge(co_await poll_.ask_fleet());
       if (query_.is_disk_old && !has_remote_answer_ && silent_names.empty()) {
         silent_names.insert("the servers that this old disk does not know, or reboot this host if there are none");
@@ -33,6 +36,15 @@ class SearchPass {
   [[nodiscard]] LogPosition get_highest_position() const { return highest_position_; }
 
  private:
+  // Removed servers may still run the group behind a partition.
+  [[nodiscard]] std::set<std::string> list_silent_majority() const {
+    std::set<std::string> names;
+    for (const proto::ServerRef& voter : query_.published_voters) {
+      if (!poll_.is_settled(voter)) names.insert(voter.name());
+    }
+    return 2 * names.size() > query_.published_voters.size() ? names : std::set<std::string>();
+  }
+
   // A new disk answers for the former identities of its server.
   Task<bool> query_server(proto::ServerRef server) {
     const auto callee = co_await endpoint_.call(server.address(), proto::GetClusterRecordRequest());

@@ -15,6 +15,8 @@ struct ReplicaQuery {
   std::optional<LogPosition> position;
   // The voters according to a source outside the group. They are asked first.
   std::vector<proto::ServerRef> published_voters;
+  // Silent servers that a confirmed recovery plan does not wait for.
+  std::set<ServerId> skipped_ids;
   membership::FleetPoll::SilenceListener handle_silence;
   // The caller's disk is known to be old, so it may date from before the arrival of every other server.
   bool is_disk_old = false;
@@ -23,7 +25,8 @@ struct ReplicaQuery {
 };
 
 // Returns some voters whose log is newer than the caller's. An empty result proves that, at one time during the call,
-// only removed servers had such a log. Runs until every server of the fleet has answered or is removed.
+// only removed or skipped servers had such a log. Runs until every other server of the fleet has answered, and at least
+// half of the published voters have or are fenced.
 Task<std::vector<proto::ServerRef>> find_newer_replicas(Runtime& runtime, rpc::Endpoint& endpoint,
                                                         membership::Membership& membership, ReplicaQuery query);
 

@@ -200,8 +200,8 @@ void VoterMaintainer::retain_draining_voters(ServerList& voters) const {
   for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
     const health::PeerState* state = peers_.find_state(get_server_id(voter));
     if (voters.size() < kMinFaultTolerantVoterCount && state != nullptr &&
-        (state->is_draining || evicted_ids_.contains(get_server_id(voter))) && !state->is_removed &&
-        !state->is_replaced && !contains_server(voters, get_server_id(voter))) {
+        (state->is_draining || evicted_ids_.contains(get_server_id(voter))) && !state->is_gone() &&
+        !contains_server(voters, get_server_id(voter))) {
       voters.push_back(voter);
     }
   }
@@ -248,7 +248,7 @@ void VoterMaintainer::add_sampled_servers(ServerList& candidates) {
 void VoterMaintainer::exclude_server(const proto::ServerRef& server, TimePoint now) {
   const ServerId server_id = get_server_id(server);
   excluded_until_[server_id] = now + kExclusionDuration;
-  if (!is_available(server_id) && !peers_.is_removed(server_id)) silent_servers_[server_id] = server;
+  if (!is_available(server_id) && !membership_.is_removed(server_id)) silent_servers_[server_id] = server;
 }
 
 void VoterMaintainer::update_exclusions(TimePoint now) {
@@ -280,7 +280,7 @@ bool VoterMaintainer::is_eligible(const proto::ServerRef& server) const {
       return false;
   }
   return !is_voter(node_.get_log().get_config(), server_id) && !excluded_until_.contains(server_id) &&
-         !is_leaving(server_id) && node_.is_follower_healthy(server_id);
+         !membership_.is_removed(server_id) && !is_leaving(server_id) && node_.is_follower_healthy(server_id);
 }
 
 bool VoterMaintainer::has_undrained_grants(const proto::ServerRef& server) const {
@@ -299,8 +299,7 @@ bool VoterMaintainer::is_leaving(ServerId server_id) const {
       }))
     return true;
   const health::PeerState* state = peers_.find_state(server_id);
-  return state != nullptr &&
-         ((state->is_draining && !state->has_undrained_grants) || state->is_removed || state->is_replaced);
+  return state != nullptr && ((state->is_draining && !state->has_undrained_grants) || state->is_gone());
 }
 
 }  // namespace fedpool::consensus

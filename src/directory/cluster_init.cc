@@ -41,8 +41,11 @@ Status check_majority(const std::set<Address>& addresses, const std::vector<Addr
 // Reserves the reachable servers, then creates the directory on the first of them.
 class InitAttempt {
  public:
-  InitAttempt(Runtime& runtime, rpc::Endpoint& endpoint)
-      : runtime_(runtime), endpoint_(endpoint), attempt_id_(runtime.get_random().draw_id<uint64_t>()) {}
+  InitAttempt(Runtime& runtime, rpc::Endpoint& endpoint, consensus::GroupId lost_group_id)
+      : runtime_(runtime),
+        endpoint_(endpoint),
+        lost_group_id_(to_number(lost_group_id)),
+        attempt_id_(runtime.get_random().draw_id<uint64_t>()) {}
 
   // Fails with kAborted if another initialization is, or may be, in progress.
   Task<Result<InitResult>> run_attempt(const std::vector<Address>& join_addresses) {
@@ -62,6 +65,7 @@ class InitAttempt {
 
     proto::ReserveInitRequest release;
     release.set_attempt_id(attempt_id_);
+    release.set_lost_group_id(lost_group_id_);
     release.set_is_release(true);
     co_await notify_reserved_servers(release);
     if (existing_cluster_) co_return InitResult{.cluster = *existing_cluster_};
@@ -130,6 +134,7 @@ class InitAttempt {
   Task<Status> reserve_servers(std::vector<Address> addresses) {
     proto::ReserveInitRequest request;
     request.set_attempt_id(attempt_id_);
+    request.set_lost_group_id(lost_group_id_);
     if (founder_) *request.mutable_founder() = *founder_;
     const auto result = co_await rpc::gather_responses(runtime_, endpoint_, addresses, request,
                                                        founder_ ? kDurableCallOptions : kCallOptions, has_cluster);
@@ -157,6 +162,7 @@ class InitAttempt {
   Task<Result<InitResult>> create_directory() {
     proto::CreateDirectoryRequest request;
     request.set_attempt_id(attempt_id_);
+    request.set_lost_group_id(lost_group_id_);
     const auto response = co_await endpoint_.call(founder_->address(), request, kCreationTimeout);
     FEDPOOL_CO_RETURN_IF_ERROR(response.status());
     proto::AnnounceClusterRequest announcement;
@@ -173,6 +179,7 @@ class InitAttempt {
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
+  uint64_t lost_group_id_;
   uint64_t attempt_id_;
   std::optional<proto::ServerRef> founder_;
   std::set<Address> earlier_founders_;
@@ -188,7 +195,7 @@ class InitAttempt {
 }  // namespace
 
 Task<Result<InitResult>> initialize_cluster(Runtime& runtime, rpc::Endpoint& endpoint,
-                                            std::vector<Address> join_addresses) {
+                                            std::vector<Address> join_addresses, consensus::GroupId lost_group_id) {
   // The join servers of a gateway may be retired.
   if (endpoint.get_known_servers() != nullptr) {
     const auto contact = co_await membership::FleetClient(runtime, endpoint, join_addresses).get_cluster_record();
@@ -196,7 +203,7 @@ Task<Result<InitResult>> initialize_cluster(Runtime& runtime, rpc::Endpoint& end
   }
   const TimePoint deadline = runtime.get_time() + kConflictTimeout;
   for (rpc::RetryPolicy retry(runtime, endpoint, rpc::Priority::kBackground);; co_await retry.wait()) {
-    Result<InitResult> result = co_await InitAttempt(runtime, endpoint).run_attempt(join_addresses);
+    Result<InitResult> result = co_await InitAttempt(runtime, endpoint, lost_group_id).run_attempt(join_addresses);
     if (!absl::IsAborted(result.status()) || runtime.get_time() >= deadline) co_return result;
     FEDPOOL_COVER("directory.init_conflict");
   }

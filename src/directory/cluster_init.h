@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "consensus/group_id.h"
 #include "membership/membership.pb.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
@@ -15,8 +16,8 @@ struct InitResult {
 
 // Creates the directory, unless a server at `join_addresses` or one of their peers already belongs to a cluster.
 // Concurrent calls that reach a common server yield one cluster. Dead and silent addresses are skipped.
-// If every voter of the directory has been removed, it creates an empty one, which the pools fill within seconds.
+// If the directory is `lost_group_id`, it creates an empty one, which the pools fill within seconds.
 Task<Result<InitResult>> initialize_cluster(Runtime& runtime, rpc::Endpoint& endpoint,
-                                            std::vector<Address> join_addresses);
+                                            std::vector<Address> join_addresses, consensus::GroupId lost_group_id = {});
 
 }  // namespace fedpool::directory

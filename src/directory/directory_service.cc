@@ -297,11 +297,9 @@ class Service final : public DirectoryService {
   }
   static const DirectoryState& get_state(consensus::Group& group) { return get_replica(group).get_state(); }
 
-  // True before the initialization too.
-  [[nodiscard]] bool needs_directory() const {
-    return std::ranges::all_of(membership_.get_cluster_record().directory_voters(), [&](const proto::ServerRef& voter) {
-      return membership_.is_removed(ServerId{voter.server_id()});
-    });
+  [[nodiscard]] bool needs_directory(const auto& request) const {
+    const proto::ClusterRecord& record = membership_.get_cluster_record();
+    return record.cluster_id() == 0 || get_directory_group_id(record) == consensus::GroupId{request.lost_group_id()};
   }
 
   // Covers the founders of the directory that is to be created next.
@@ -311,7 +309,7 @@ class Service final : public DirectoryService {
   }
 
   Task<Status> save_founder(const proto::ReserveInitRequest& request) {
-    if (!needs_directory() || (!request.has_founder() && !request.is_release())) co_return absl::OkStatus();
+    if (!needs_directory(request) || (!request.has_founder() && !request.is_release())) co_return absl::OkStatus();
     store::MetadataChange change{.key = fmt::format("{}{:016x}", make_founder_prefix(), request.attempt_id())};
     if (request.has_founder()) change.value = request.founder().SerializeAsString();
     std::vector<store::MetadataChange> changes = {std::move(change)};
@@ -334,7 +332,7 @@ class Service final : public DirectoryService {
       const std::optional<proto::ServerRecord> record = membership_.find_server(get_server_id(founder));
       response.add_founder_addresses((record ? record->server() : founder).address());
     }
-    response.set_is_directory_lost(needs_directory());
+    response.set_is_directory_lost(needs_directory(request));
     response.set_reserved_attempt_id(reserved_attempt_id_);
     response.mutable_join_addresses()->Assign(join_addresses_.begin(), join_addresses_.end());
     *response.mutable_peer_addresses() = response.join_addresses();
@@ -348,7 +346,7 @@ class Service final : public DirectoryService {
     proto::CreateDirectoryRequest::Response response;
     // With any image of its disk, the founder must know whom to ask whether the directory has further voters.
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_.save_known_servers());
-    response.set_is_new(needs_directory());
+    response.set_is_new(needs_directory(request));
     if (response.is_new()) {
       if (is_creating_ || request.attempt_id() == 0 || reserved_attempt_id_ != request.attempt_id() ||
           runtime_.get_time() > reservation_time_ + kMaxCreationDelay) {

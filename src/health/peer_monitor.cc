@@ -264,7 +264,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   void start_heartbeat(Peer& peer, const Address& address) {
-    if (!peer.state.is_removed) peer.calls.spawn(send_heartbeat(peer, address));
+    if (!peer.state.is_fenced) peer.calls.spawn(send_heartbeat(peer, address));
   }
 
   Task<> send_heartbeat(Peer& peer, Address address) {
@@ -354,8 +354,9 @@ class HeartbeatMonitor final : public PeerMonitor {
   void update_liveness(Peer& peer) {
     PeerState& state = peer.state;
     if (membership_.is_removed(get_server_id(state.server))) update_field(peer, state.is_removed, true);
+    if (state.is_removed) update_field(peer, state.is_fenced, membership_.is_fenced(get_server_id(state.server)));
     if (state.is_responsive && peer.missed_tick_count == 0) state.silent_since = runtime_.get_time();
-    update_field(peer, state.is_responsive, !state.is_removed && !peer.is_disk_stalled && !peer.is_silent);
+    update_field(peer, state.is_responsive, !state.is_fenced && !peer.is_disk_stalled && !peer.is_silent);
   }
 
   template <typename Value>

@@ -10,7 +10,7 @@
 
 namespace fedpool::health {
 
-// A hint: nothing may depend on it for safety, except on is_removed and is_disk_lost.
+// A hint: nothing may depend on it for safety, except on is_fenced and is_disk_lost.
 struct PeerState {
   proto::ServerRef server;    // With the latest known name, rack and address.
   Incarnation incarnation{};  // Zero until the first heartbeat succeeds.
@@ -22,9 +22,13 @@ struct PeerState {
   Duration unobserved_time{};
   bool is_replaced = false;   // Another identity with the same name answers at its address or in its rack.
   bool is_disk_lost = false;  // That identity satisfies has_replaced_disk(). Implies is_replaced.
-  bool is_removed = false;    // The operator has declared it permanently gone. Implies !is_responsive.
+  bool is_removed = false;    // See Membership::is_removed().
+  bool is_fenced = false;     // See Membership::is_fenced(). Implies !is_responsive.
   bool is_draining = false;
   bool has_undrained_grants = false;  // Implies is_draining.
+
+  // Whether the peer is replaced without a grace period.
+  [[nodiscard]] bool is_gone() const { return (is_removed && !is_responsive) || is_replaced; }
 };
 
 // Keeps a peer monitored until it is destroyed.

@@ -16,7 +16,9 @@ class ClusterState {
   [[nodiscard]] const proto::ClusterRecord& get_record() const { return record_; }
   // Fails with kFailedPrecondition if `cluster_id` and the own identifier are both nonzero and differ.
   [[nodiscard]] Status check_cluster_id(uint64_t cluster_id) const;
-  [[nodiscard]] bool is_removed(ServerId server_id) const { return removed_.contains(server_id); }
+  [[nodiscard]] bool is_removed(ServerId server_id) const {
+    return removed_.get_state(server_id) != RemovalState::kPresent;
+  }
   [[nodiscard]] const RemovedServers& get_removed_servers() const { return removed_; }
   [[nodiscard]] uint32_t get_gateway_generation(const std::string& name) const;
   [[nodiscard]] const MaintenanceSchedule& get_maintenance() const { return maintenance_; }
@@ -25,7 +27,7 @@ class ClusterState {
 
   // These return whether the state changed.
   bool merge_record(const proto::ClusterRecord& record);
-  bool add_removed(ServerId server_id) { return removed_.insert(server_id); }
+  bool add_removed(ServerId server_id, RemovalState state) { return removed_.raise_state(server_id, state); }
   bool raise_gateway_generation(const std::string& name, uint32_t generation);
   bool merge_maintenance(const proto::MaintenanceWindow& window) { return maintenance_.merge_window(window); }
 

@@ -9,12 +9,13 @@
 
 namespace fedpool::membership {
 
+bool FleetPoll::is_settled(const proto::ServerRef& server) const {
+  return answered_ids_.contains(fedpool::get_server_id(server)) ||
+         membership_.is_fenced(fedpool::get_server_id(server));
+}
+
 Task<std::set<std::string>> FleetPoll::ask_servers(std::vector<proto::ServerRef> servers) {
   constexpr size_t kWindowSize = 64;
-  const auto is_settled = [&](const proto::ServerRef& server) {
-    return answered_ids_.contains(fedpool::get_server_id(server)) ||
-           membership_.is_removed(fedpool::get_server_id(server));
-  };
   co_await run_in_parallel(runtime_, servers.size(), kWindowSize, [&](size_t index) -> Task<> {
     const proto::ServerRef& server = servers[index];
     if (is_settled(server) || co_await ask_server(server)) co_return;
@@ -24,7 +25,8 @@ Task<std::set<std::string>> FleetPoll::ask_servers(std::vector<proto::ServerRef>
   });
   std::set<std::string> silent_names;
   for (const proto::ServerRef& server : servers) {
-    if (!is_settled(server)) silent_names.insert(server.name());
+    if (!is_settled(server) && !membership_.is_removed(fedpool::get_server_id(server)))
+      silent_names.insert(server.name());
   }
   co_return silent_names;
 }

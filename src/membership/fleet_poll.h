@@ -23,7 +23,14 @@ class FleetPoll {
         local_address_(std::move(local_address)),
         question_(std::move(question)) {}
 
-  // Asks those of `servers` that have not answered yet, and returns the names of the silent ones.
+  // Makes the servers count as answered.
+  void skip_servers(const std::set<ServerId>& server_ids) {
+    answered_ids_.insert(server_ids.begin(), server_ids.end());
+  }
+  // Whether the server has answered or is fenced.
+  [[nodiscard]] bool is_settled(const proto::ServerRef& server) const;
+
+  // Asks those of `servers` that are not settled, and returns the names of the silent ones that are not removed.
   Task<std::set<std::string>> ask_servers(std::vector<proto::ServerRef> servers);
   // As ask_servers(), for the whole fleet. An old disk knows only a part of it, so another server lists it too. Waits
   // before it repeats an incomplete round.

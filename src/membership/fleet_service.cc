@@ -95,7 +95,8 @@ auto FleetService::handle_request(ListRackRequest request) -> rpc::ResponseTask<
 }
 
 auto FleetService::handle_request(ForgetServersRequest request) -> rpc::ResponseTask<ForgetServersRequest> {
-  for (const uint64_t server_id : request.server_ids()) view_.remove_server(ServerId{server_id});
+  const RemovalState state = request.should_fence() ? RemovalState::kFenced : RemovalState::kRemoved;
+  for (const uint64_t server_id : request.server_ids()) view_.remove_server(ServerId{server_id}, state);
   FEDPOOL_CO_RETURN_IF_ERROR(co_await storage_.wait_for_cluster_save());
   co_return ForgetServersRequest::Response();
 }

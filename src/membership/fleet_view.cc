@@ -18,8 +18,7 @@ constexpr uint64_t kLargeClockJumpMs = 1000;
 constexpr uint64_t kRecentHeartbeatMs = 3000;
 // Several refutations.
 constexpr Duration kCloneTimeout = 40s;
-constexpr size_t kSavedSampleSize = 256;    // Over all other racks.
-constexpr int kMaxRemovalHistorySize = 32;  // Exceeds every copy count.
+constexpr size_t kSavedSampleSize = 256;  // Over all other racks.
 
 }  // namespace
 
@@ -299,36 +298,10 @@ size_t FleetView::get_saved_sample_limit() const {
   return std::min<size_t>(get_sample_limit(), divide_rounding_up(kSavedSampleSize, racks_.size()));
 }
 
-void FleetView::record_removal(ServerId server_id) {
-  std::vector<proto::ServerRef> removals;
-  if (const ServerRecord* record = find_record(server_id)) {
-    removals.emplace_back().set_rack(record->server().rack());
-  } else {
-    // The server may have been in any rack of which the view has only a sample.
-    for (const auto& [name, rack] : racks_) {
-      if (count_servers(rack.summary) > get_saved_sample_limit() && removals.size() < kMaxRemovalHistorySize)
-        removals.emplace_back().set_rack(name);
-    }
-  }
-  if (removals.empty()) removals.emplace_back().set_server_id(to_number(server_id));
-  auto& entries = *removal_history_.mutable_entries();
-  for (proto::ServerRef& removal : removals) {
-    const auto previous = std::ranges::find_if(entries, [&](const proto::RemovalHistory::Entry& entry) {
-      return entry.server().rack() == removal.rack() && entry.server().server_id() == removal.server_id();
-    });
-    if (previous != entries.end()) entries.erase(previous);
-    if (entries.size() == kMaxRemovalHistorySize) entries.erase(entries.begin());
-    proto::RemovalHistory::Entry& entry = *entries.Add();
-    entry.set_removal_count(cluster_.get_removed_servers().get_server_count());
-    *entry.mutable_server() = std::move(removal);
-  }
-}
-
-void FleetView::remove_server(ServerId server_id) {
-  if (!cluster_.add_removed(server_id)) return;
+void FleetView::remove_server(ServerId server_id, RemovalState state) {
+  if (!cluster_.add_removed(server_id, state)) return;
   if (server_id == get_own_id())
     log_error("this server was removed from the cluster; it can rejoin with an empty disk");
-  record_removal(server_id);
   erase_record(server_id);
   observer_.handle_cluster_change();
 }
@@ -354,7 +327,9 @@ Status FleetView::merge_state(const proto::GossipState& state, Rotation rotation
   // A version from before the jump would make this server look older than a former identity with its name.
   if (clock_.advance_to(state.time()) > kLargeClockJumpMs) reissue_own_record(own_record_.version(), false);
   merge_cluster_record(state.cluster());
-  for (const auto& entry : state.removed_servers()) remove_server(ServerId{entry.server_id()});
+  for (const auto& entry : state.removed_servers()) {
+    remove_server(ServerId{entry.server_id()}, entry.is_unfenced() ? RemovalState::kRemoved : RemovalState::kFenced);
+  }
   for (const auto& entry : state.gateways()) raise_gateway_generation(entry.name(), entry.generation());
   for (const proto::MaintenanceWindow& window : state.maintenance_windows()) merge_maintenance(window);
   for (const proto::RackSummary& summary : state.summaries()) merge_summary(summary);

@@ -63,7 +63,6 @@ class FleetView {
   FleetView(Runtime& runtime, Observer& observer, proto::ServerRecord own_record);
 
   [[nodiscard]] uint64_t get_time() const { return clock_.get_time(); }
-  [[nodiscard]] const proto::RemovalHistory& get_removal_history() const { return removal_history_; }
   [[nodiscard]] const ClusterState& get_cluster() const { return cluster_; }
   [[nodiscard]] const proto::ServerRecord& get_own_record() const { return own_record_; }
   [[nodiscard]] ServerId get_own_id() const { return get_server_id(own_record_); }
@@ -91,8 +90,7 @@ class FleetView {
   void set_liveness(ServerId server_id, proto::ServerRecord::Liveness liveness);
   void merge_record(const proto::ServerRecord& record, Rotation rotation = Rotation::kKeepSample);
   void merge_cluster_record(const proto::ClusterRecord& record);
-  void remove_server(ServerId server_id);
-  void set_removal_history(proto::RemovalHistory history) { removal_history_ = std::move(history); }
+  void remove_server(ServerId server_id, RemovalState state);
   void raise_gateway_generation(const std::string& name, uint32_t generation);
   void merge_maintenance(const proto::MaintenanceWindow& window);
   [[nodiscard]] uint64_t get_maintenance_ms(const proto::ServerRef& server) const {
@@ -122,7 +120,6 @@ class FleetView {
   void add_record(Rack& rack, const proto::ServerRecord& record, Rotation rotation);
   void store_record(Rack& rack, const proto::ServerRecord& record);
   void erase_record(ServerId server_id);
-  void record_removal(ServerId server_id);
   bool evict_record(Rack& rack);
   void merge_summary(const proto::RackSummary& summary);
   void merge_heartbeats(const proto::GossipState& state);
@@ -131,7 +128,6 @@ class FleetView {
   Observer& observer_;
   GossipClock clock_;
   ClusterState cluster_;
-  proto::RemovalHistory removal_history_;
   proto::ServerRecord own_record_;
   Racks racks_;
   Rack& own_rack_;

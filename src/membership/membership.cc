@@ -92,17 +92,10 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     co_return absl::NotFoundError(fmt::format("server={} is not known in rack={}", server.name(), server.rack()));
   }
 
-  void remove_server(ServerId server_id) override { view_.remove_server(server_id); }
-  uint64_t get_removal_count() const override { return view_.get_cluster().get_removed_servers().get_server_count(); }
-
-  std::vector<proto::ServerRef> list_removals_after(uint64_t removal_count) const override {
-    std::vector<proto::ServerRef> removals;
-    for (const proto::RemovalHistory::Entry& entry : view_.get_removal_history().entries()) {
-      if (entry.removal_count() > removal_count) removals.push_back(entry.server());
-    }
-    return removals;
+  void remove_server(ServerId server_id) override { view_.remove_server(server_id, RemovalState::kRemoved); }
+  bool is_fenced(ServerId server_id) const override {
+    return view_.get_cluster().get_removed_servers().get_state(server_id) == RemovalState::kFenced;
   }
-
   bool is_removed(ServerId server_id) const override { return view_.get_cluster().is_removed(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 
@@ -197,6 +190,20 @@ class GossipMembership final : public Membership, private FleetView::Observer {
 };
 
 }  // namespace
+
+std::set<ServerId> to_server_ids(const google::protobuf::RepeatedField<uint64_t>& numbers) {
+  std::set<ServerId> server_ids;
+  for (const uint64_t number : numbers) server_ids.insert(ServerId{number});
+  return server_ids;
+}
+
+Status Membership::check_fenced(const std::set<ServerId>& server_ids) const {
+  for (const ServerId server_id : server_ids) {
+    if (!is_fenced(server_id))
+      return absl::FailedPreconditionError(fmt::format("server_id={:016x} is not fenced", to_number(server_id)));
+  }
+  return absl::OkStatus();
+}
 
 Result<std::unique_ptr<Membership>> start_membership(Runtime& runtime, rpc::Endpoint& endpoint,
                                                      store::MetadataStore& metadata, const rpc::ClusterSecret& secret,

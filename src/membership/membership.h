@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,8 @@
 #include "store/metadata_store.h"
 
 namespace fedpool::membership {
+
+std::set<ServerId> to_server_ids(const google::protobuf::RepeatedField<uint64_t>& numbers);
 
 struct CandidateQuery {
   enum class Weighting { kUniform, kSpareResources };
@@ -52,13 +55,13 @@ class Membership {
 
   // Drops a server from the view of every server, and keeps it out even if it still runs.
   virtual void remove_server(ServerId server_id) = 0;
-  // True only if remove_server() was called for it on some server.
+  // Whether `server remove` has named the server. It may still run, so no quorum may depend on this.
   [[nodiscard]] virtual bool is_removed(ServerId server_id) const = 0;
-  // The number of removed servers that this server knows.
-  [[nodiscard]] virtual uint64_t get_removal_count() const = 0;
-  // Returns the racks of the removals that this server has learned since get_removal_count() was `removal_count`, also
-  // in an earlier process. Each entry has only a rack or, if that is unknown, only a server_id. Returns at most 32.
-  [[nodiscard]] virtual std::vector<proto::ServerRef> list_removals_after(uint64_t removal_count) const = 0;
+  // Whether a confirmed `cluster recover` has given the server up, so that it counts as stopped for good. Implies
+  // is_removed().
+  [[nodiscard]] virtual bool is_fenced(ServerId server_id) const = 0;
+  // Fails with kFailedPrecondition unless all of `server_ids` are fenced.
+  [[nodiscard]] Status check_fenced(const std::set<ServerId>& server_ids) const;
 
   // Whether the operator has announced that `server` may be stopped now.
   [[nodiscard]] virtual bool is_in_maintenance(const proto::ServerRef& server) const = 0;

@@ -2,18 +2,23 @@
 
 namespace fedpool::membership {
 
-bool RemovedServers::insert(ServerId server_id) {
+bool RemovedServers::raise_state(ServerId server_id, RemovalState state) {
+  const RemovalState previous = get_state(server_id);
+  if (state <= previous) return false;
   Bucket& bucket = buckets_[to_number(server_id) % kBucketCount];
-  if (!bucket.server_ids.insert(server_id).second) return false;
-  bucket.checksum += to_number(server_id);
-  checksum_ += to_number(server_id);
-  ++server_count_;
+  bucket.states[server_id] = state;
+  const uint64_t increment = to_number(server_id) * (to_number(state) - to_number(previous));
+  bucket.checksum += increment;
+  checksum_ += increment;
+  if (previous == RemovalState::kPresent) ++server_count_;
   return true;
 }
 
-bool RemovedServers::contains(ServerId server_id) const {
+RemovalState RemovedServers::get_state(ServerId server_id) const {
   const auto bucket = buckets_.find(to_number(server_id) % kBucketCount);
-  return bucket != buckets_.end() && bucket->second.server_ids.contains(server_id);
+  if (bucket == buckets_.end()) return RemovalState::kPresent;
+  const auto entry = bucket->second.states.find(server_id);
+  return entry == bucket->second.states.end() ? RemovalState::kPresent : entry->second;
 }
 
 void RemovedServers::write_request(proto::GossipState& request) const {
@@ -26,8 +31,11 @@ void RemovedServers::write_response(const proto::GossipState& request, proto::Go
   const auto& checksums = request.removed_bucket_checksums();
   for (const auto& [index, bucket] : buckets_) {
     if (checksums.size() == kBucketCount && checksums[index] == bucket.checksum) continue;
-    for (const ServerId server_id : bucket.server_ids)
-      response.add_removed_servers()->set_server_id(to_number(server_id));
+    for (const auto& [server_id, state] : bucket.states) {
+      proto::GossipState::RemovedServer& entry = *response.add_removed_servers();
+      entry.set_server_id(to_number(server_id));
+      entry.set_is_unfenced(state != RemovalState::kFenced);
+    }
   }
 }
 

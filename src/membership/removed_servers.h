@@ -1,12 +1,15 @@
 #pragma once
 
-#include <boost/container/flat_set.hpp>
+#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "base/ids.h"
 #include "membership/gossip.pb.h"
 
 namespace fedpool::membership {
+
+// Only ever increases for a server. See Membership::is_removed() and Membership::is_fenced().
+enum class RemovalState : uint8_t { kPresent, kRemoved, kFenced };
 
 // Every server that was ever removed. The set is divided into buckets by identifier, so that a further removal
 // transfers and saves only a small part of it.
@@ -15,14 +18,14 @@ class RemovedServers {
   static constexpr size_t kBucketCount = 256;
 
   struct Bucket {
-    boost::container::flat_set<ServerId> server_ids;
+    boost::container::flat_map<ServerId, RemovalState> states;
     uint64_t checksum = 0;
   };
 
-  // Returns whether `server_id` is new.
-  bool insert(ServerId server_id);
-  [[nodiscard]] bool contains(ServerId server_id) const;
-  [[nodiscard]] size_t get_server_count() const { return server_count_; }
+  // Returns whether `state` is higher than the previous one.
+  bool raise_state(ServerId server_id, RemovalState state);
+
+  [[nodiscard]] RemovalState get_state(ServerId server_id) const;
   [[nodiscard]] uint64_t get_checksum() const { return checksum_; }
   // Omits empty buckets.
   [[nodiscard]] const std::map<size_t, Bucket>& get_buckets() const { return buckets_; }

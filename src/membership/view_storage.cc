@@ -7,7 +7,6 @@
 namespace fedpool::membership {
 namespace {
 
-constexpr const char* kRemovalHistoryKey = "membership/removal_history";
 constexpr std::string_view kRemovedPrefix = "membership/removed/";
 constexpr int kMaxDelayCount = 10;
 constexpr Duration kRetryInterval = 30s;
@@ -19,15 +18,12 @@ Status ViewStorage::load_view() {
   for (const auto& [key, value] : metadata_.list_metadata(kRemovedPrefix)) {
     proto::RemovedBucket bucket;
     if (!bucket.ParseFromString(value)) return absl::DataLossError(fmt::format("metadata key={} is malformed", key));
-    for (const uint64_t server_id : bucket.server_ids()) view_.remove_server(ServerId{server_id});
+    for (const uint64_t id : bucket.fenced_server_ids()) view_.remove_server(ServerId{id}, RemovalState::kFenced);
+    for (const uint64_t id : bucket.unfenced_server_ids()) view_.remove_server(ServerId{id}, RemovalState::kRemoved);
   }
   for (const auto& [index, bucket] : view_.get_cluster().get_removed_servers().get_buckets()) {
-    saved_bucket_sizes_[index] = bucket.server_ids.size();
+    saved_bucket_checksums_[index] = bucket.checksum;
   }
-  proto::RemovalHistory history;
-  if (!history.ParseFromString(metadata_.get_metadata(kRemovalHistoryKey).value_or("")))
-    return absl::DataLossError(fmt::format("metadata key={} is malformed", kRemovalHistoryKey));
-  view_.set_removal_history(std::move(history));
   for (const Entry* entry : {&cluster_, &racks_}) {
     const std::optional<std::string> value = metadata_.get_metadata(entry->key);
     if (!value) continue;
@@ -92,22 +88,23 @@ Task<Status> ViewStorage::commit_entry(const Entry& entry) {
 }
 
 Task<Status> ViewStorage::commit_removed_servers() {
-  std::vector<std::pair<size_t, proto::RemovedBucket>> buckets;
-  for (const auto& [index, bucket] : view_.get_cluster().get_removed_servers().get_buckets()) {
-    if (bucket.server_ids.size() <= saved_bucket_sizes_[index]) continue;
-    proto::RemovedBucket& message = buckets.emplace_back(index, proto::RemovedBucket()).second;
-    for (const ServerId server_id : bucket.server_ids) message.add_server_ids(to_number(server_id));
+  const auto& buckets = view_.get_cluster().get_removed_servers().get_buckets();
+  std::vector<size_t> indices;
+  for (const auto& [index, bucket] : buckets) {
+    if (bucket.checksum != saved_bucket_checksums_[index]) indices.push_back(index);
   }
-  if (buckets.empty()) co_return absl::OkStatus();
-  // The stored history must cover every stored removal.
-  std::vector<store::MetadataChange> history = {{kRemovalHistoryKey, view_.get_removal_history().SerializeAsString()}};
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(std::move(history)));
-  co_return co_await run_until_failure(runtime_, buckets.size(), buckets.size(), [&](size_t offset) -> Task<Status> {
-    const auto& [index, bucket] = buckets[offset];
+  co_return co_await run_until_failure(runtime_, indices.size(), indices.size(), [&](size_t offset) -> Task<Status> {
+    const size_t index = indices[offset];
+    const uint64_t checksum = buckets.at(index).checksum;
+    proto::RemovedBucket message;
+    for (const auto& [server_id, state] : buckets.at(index).states) {
+      (state == RemovalState::kFenced ? message.mutable_fenced_server_ids() : message.mutable_unfenced_server_ids())
+          ->Add(to_number(server_id));
+    }
     std::vector<store::MetadataChange> changes = {
-        {fmt::format("{}{}", kRemovedPrefix, index), bucket.SerializeAsString()}};
+        {fmt::format("{}{}", kRemovedPrefix, index), message.SerializeAsString()}};
     FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata(std::move(changes)));
-    saved_bucket_sizes_[index] = bucket.server_ids_size();
+    saved_bucket_checksums_[index] = checksum;
     co_return absl::OkStatus();
   });
 }

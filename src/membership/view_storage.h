@@ -41,7 +41,7 @@ class ViewStorage {
   Runtime& runtime_;
   store::MetadataStore& metadata_;
   FleetView& view_;
-  std::map<size_t, size_t> saved_bucket_sizes_;
+  std::map<size_t, uint64_t> saved_bucket_checksums_;
   Condition saved_{runtime_};
   Entry cluster_{.key = "membership/cluster", .delay = 0s};
   Entry racks_{.key = "membership/racks", .delay = 1s};

@@ -1,6 +1,5 @@
 #include "pool/pool_service.h"
 
-#include "pool/manager/recovery.h"
 #include "pool/manager/shard_inspection.h"
 #include "pool/pool_creation.h"
 #include "runtime/scoped_call.h"
@@ -39,15 +38,15 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
   group_kind_ = server.group_host.register_kind(consensus::GroupKind::kPool, [this](consensus::Group& group) {
     return std::make_unique<PoolVoter>(server_, group, voters_);
   });
-  registrations_ = rpc::serve_methods<
-      proto::CreatePoolRequest, proto::StartPoolRequest, proto::AwaitCreationRequest, proto::DeletePoolRequest,
-      proto::DeleteVoterlessPoolRequest, proto::SetPoolTargetRequest, proto::AcceptLossRequest,
-      proto::GetPoolStatusRequest, proto::ListPoolEventsRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
-      proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
-      proto::GetPoolLayoutRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest, proto::ReportMemberRequest,
-      proto::MoveGrantRequest, proto::ReduceGrantsRequest, proto::ResolveNamesRequest, proto::RelayAttachmentsRequest,
-      proto::RecordPoolDeletionRequest, proto::FindRemovedServersRequest>(
-      server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
+  registrations_ =
+      rpc::serve_methods<proto::CreatePoolRequest, proto::StartPoolRequest, proto::AwaitCreationRequest,
+                         proto::DeletePoolRequest, proto::SetPoolTargetRequest, proto::GetPoolStatusRequest,
+                         proto::ListPoolEventsRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
+                         proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
+                         proto::GetPoolLayoutRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest,
+                         proto::ReportMemberRequest, proto::MoveGrantRequest, proto::ReduceGrantsRequest,
+                         proto::ResolveNamesRequest, proto::RelayAttachmentsRequest, proto::RecordPoolDeletionRequest>(
+          server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
   registrations_.push_back(
       server.endpoint.serve<proto::ReportTrafficRequest>(std::bind_front(&PoolService::handle_report, this)));
   registrations_.push_back(server.endpoint.serve<proto::GetConfigBoundRequest>(
@@ -97,21 +96,9 @@ ResponseTask<proto::StartPoolRequest> PoolService::handle_request(proto::StartPo
   return start_pool(server_, std::move(request));
 }
 
-ResponseTask<proto::DeleteVoterlessPoolRequest> PoolService::handle_request(proto::DeleteVoterlessPoolRequest request) {
-  return delete_voterless_pool(server_, std::move(request));
-}
-
 ResponseTask<proto::RecordPoolDeletionRequest> PoolService::handle_request(proto::RecordPoolDeletionRequest request) {
   FEDPOOL_CO_RETURN_IF_ERROR(co_await server_.group_host.record_destruction(get_group_id(PoolId{request.pool_id()})));
   co_return proto::RecordPoolDeletionRequest::Response();
-}
-
-ResponseTask<proto::FindRemovedServersRequest> PoolService::handle_request(proto::FindRemovedServersRequest request) {
-  proto::FindRemovedServersRequest::Response response;
-  for (const uint64_t server_id : request.server_ids()) {
-    if (server_.membership.is_removed(ServerId{server_id})) response.add_removed_server_ids(server_id);
-  }
-  co_return response;
 }
 
 Task<bool> PoolService::confirm_manager(PoolId pool_id) {

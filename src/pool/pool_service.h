@@ -34,9 +34,7 @@ class PoolService {
   ResponseTask<proto::GetConfigBoundRequest> handle_request(proto::GetConfigBoundRequest request);
   ResponseTask<proto::CreatePoolRequest> handle_request(proto::CreatePoolRequest request);
   ResponseTask<proto::StartPoolRequest> handle_request(proto::StartPoolRequest request);
-  ResponseTask<proto::DeleteVoterlessPoolRequest> handle_request(proto::DeleteVoterlessPoolRequest request);
   ResponseTask<proto::RecordPoolDeletionRequest> handle_request(proto::RecordPoolDeletionRequest request);
-  ResponseTask<proto::FindRemovedServersRequest> handle_request(proto::FindRemovedServersRequest request);
   ResponseTask<proto::GetPoolStatusRequest> handle_request(proto::GetPoolStatusRequest request);
   ResponseTask<proto::ListPoolEventsRequest> handle_request(proto::ListPoolEventsRequest request);
   ResponseTask<proto::GetPoolLayoutRequest> handle_request(proto::GetPoolLayoutRequest request);

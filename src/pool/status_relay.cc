@@ -23,7 +23,8 @@ constexpr size_t kClientWindowSize = 64;
 constexpr size_t kBatchWindowSize = 128;
 constexpr rpc::HedgeOptions kRelayOptions = {.delay = 300ms, .timeout = 3s};
 constexpr std::string_view kSilentVotersReason =
-    "no voter of the pool answers: restart them, or run 'fedpool server remove' if they are gone";
+    "no voter of the pool answers: restart them or, if they are gone for good, run `fedpool server remove` and "
+    "`fedpool cluster recover`";
 // Each pool may need a search of the fleet.
 constexpr size_t kMemberWindowSize = 8;
 constexpr size_t kQueriedMemberCount = 4;

@@ -4,6 +4,7 @@
 
 #include "directory/directory.pb.h"
 #include "membership/gateway_access.h"
+#include "pool/recovery.pb.h"
 #include "rpc/endpoint.h"
 #include "server/disk_witness.pb.h"
 #include "server/server.pb.h"
@@ -29,7 +30,8 @@ Description describe_request(const proto::SetMaintenanceRequest& request) {
 }
 
 Description describe_request(const proto::ForgetServersRequest& request) {
-  return fmt::format("server remove ids={:016x}", fmt::join(request.server_ids(), ","));
+  return fmt::format("{} ids={:016x}", request.should_fence() ? "cluster recover" : "server remove",
+                     fmt::join(request.server_ids(), ","));
 }
 
 Description describe_request(const proto::SetGatewayGenerationRequest& request) {
@@ -52,14 +54,10 @@ Description describe_request(const proto::SetPoolTargetRequest& request) {
   return fields.empty() ? Description() : "pool set" + fields;
 }
 
-Description describe_request(const proto::AcceptLossRequest& /*request*/) { return "pool accept-loss"; }
+Description describe_request(const proto::RecoverPoolRequest& /*request*/) { return "cluster recover"; }
 
 Description describe_request(const proto::DeletePoolRequest& request) {
   return fmt::format("pool delete force={}", request.is_forced());
-}
-
-Description describe_request(const proto::DeleteVoterlessPoolRequest& request) {
-  return "pool delete pool=" + request.name();
 }
 
 Description describe_request(const proto::CreateVolumeRequest& request) {
@@ -104,10 +102,9 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
   static const auto kDescribers =
       make_describers<proto::CreateDirectoryRequest, proto::SetDrainRequest, proto::ForgetServersRequest,
                       proto::SetGatewayGenerationRequest, proto::CreatePoolRequest, proto::SetPoolTargetRequest,
-                      proto::DeletePoolRequest, proto::DeleteVoterlessPoolRequest, proto::CreateVolumeRequest,
-                      proto::ResizeVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
-                      proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::AcceptLossRequest,
-                      proto::SetMaintenanceRequest>();
+                      proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
+                      proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
+                      proto::ConfirmDiskRequest, proto::RecoverPoolRequest, proto::SetMaintenanceRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

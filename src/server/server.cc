@@ -7,6 +7,7 @@
 #include "directory/directory_service.h"
 #include "market/market_service.h"
 #include "pool/pool_service.h"
+#include "pool/recovery/recovery_service.h"
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
 #include "replication/volume_layout.h"
@@ -104,7 +105,7 @@ class StorageServer final : public Server {
     co_await agent_->announce_stop();
   }
 
-  Task<> wait_for_repairs() override { return agent_->wait_for_repairs(); }
+  Task<> wait_for_removal() override { return agent_->wait_for_removal(); }
 
   Status confirm_disk() override {
     FEDPOOL_RETURN_IF_ERROR(witness_.confirm_disk());
@@ -197,6 +198,7 @@ class StorageServer final : public Server {
     agent_.emplace(*context_, *ledger_, *replica_host_, *shaper_, *store_);
     FEDPOOL_RETURN_IF_ERROR(agent_->start(is_first_start_, [this] { publish_offer(); }));
     pool_service_.emplace(*context_, *agent_);
+    recovery_service_.emplace(*context_, *agent_, *pool_service_, *store_);
     status_relay_ = pool::serve_status_relay(runtime_, *endpoint_);
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
     server_registrations_ = rpc::serve_methods<proto::SetGatewayGenerationRequest, proto::AnnounceStopRequest>(
@@ -309,6 +311,7 @@ class StorageServer final : public Server {
   std::optional<pool::ServerContext> context_;
   std::optional<pool::MemberAgent> agent_;
   std::optional<pool::PoolService> pool_service_;
+  std::optional<pool::RecoveryService> recovery_service_;
   std::vector<rpc::Registration> market_registrations_;
   rpc::Registration status_relay_;
   std::vector<rpc::Registration> server_registrations_;

@@ -55,8 +55,8 @@ class Server {
   // Hands its leaderships to other servers, and tells the managers, so that a planned stop causes neither an election
   // nor a move. Returns within two seconds.
   virtual Task<> prepare_shutdown() = 0;
-  // Call after the removal of this server. Returns once no pool needs it as the source of a repair.
-  virtual Task<> wait_for_repairs() = 0;
+  // Returns once the process should exit: the server is removed and holds nothing that a pool needs, or is fenced.
+  virtual Task<> wait_for_removal() = 0;
   // Accepts the operator's assertion that the disk was not restored from a copy. See DiskWitness::confirm_disk.
   virtual Status confirm_disk() = 0;
 

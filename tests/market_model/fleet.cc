@@ -140,10 +140,7 @@ class Fleet::OfferSnapshot final : public membership::Membership {
   [[nodiscard]] uint32_t get_gateway_generation(const std::string& /*name*/) const override { return 0; }
   void raise_gateway_generation(const std::string& /*name*/, uint32_t /*generation*/) override {}
   void remove_server(ServerId /*server_id*/) override {}
-  [[nodiscard]] uint64_t get_removal_count() const override { return 0; }
-  [[nodiscard]] std::vector<proto::ServerRef> list_removals_after(uint64_t /*removal_count*/) const override {
-    return {};
-  }
+  [[nodiscard]] bool is_fenced(ServerId /*server_id*/) const override { return false; }
   [[nodiscard]] bool is_removed(ServerId /*server_id*/) const override { return false; }
   [[nodiscard]] const proto::ClusterRecord& get_cluster_record() const override {
     return proto::ClusterRecord::default_instance();

@@ -33,9 +33,6 @@ std::string make_volume_key(PoolId pool_id, uint32_t volume_id) {
 // Changes are committed in key order, and this key sorts after those of the volumes that it lists.
 std::string make_catalog_key(PoolId pool_id) { return make_key(pool_id, "volume_catalog"); }
 
-// Sorts after the keys of the configs.
-std::string make_removal_count_key(PoolId pool_id) { return make_key(pool_id, "removal_count"); }
-
 PoolId parse_pool_id(const std::string& key) {
   uint64_t number = 0;
   return PoolId{absl::SimpleHexAtoi(key.substr(kKeyPrefix.size(), kPoolIdDigitCount), &number) ? number : 0};
@@ -112,15 +109,6 @@ void LayoutStore::save_config(const proto::ShardConfig& config) {
   set_value(std::move(key), config.SerializeAsString());
   // A member that has applied this config cannot resume under an earlier one.
   if (stored.number() > 0) request_flush();
-}
-
-void LayoutStore::save_removal_count(PoolId pool_id, uint64_t removal_count) {
-  set_value(make_removal_count_key(pool_id), std::to_string(removal_count));
-}
-
-uint64_t LayoutStore::load_removal_count(PoolId pool_id) const {
-  uint64_t removal_count = 0;
-  return absl::SimpleAtoi(load_value(make_removal_count_key(pool_id)).value_or(""), &removal_count) ? removal_count : 0;
 }
 
 void LayoutStore::erase_config(PoolId pool_id, uint32_t shard_index) {

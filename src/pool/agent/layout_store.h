@@ -26,8 +26,6 @@ class LayoutStore {
   void save_config(const proto::ShardConfig& config);
   // `changes` has only the volumes that differ from those of the stored catalog. Returns the new catalog index.
   proto::PoolLayout save_catalog_changes(proto::PoolLayout changes, const std::set<uint32_t>& deleted_ids);
-  // Records that the stored configs were the latest at a time when Membership::get_removal_count() was `removal_count`.
-  void save_removal_count(PoolId pool_id, uint64_t removal_count);
   void erase_config(PoolId pool_id, uint32_t shard_index);
   void erase_pool(PoolId pool_id);
   // Makes the changes so far durable without the delay. Fails only if those of `pool_id` do.
@@ -42,8 +40,6 @@ class LayoutStore {
   [[nodiscard]] proto::PoolLayout load_catalog_index(PoolId pool_id) const;
   // The catalog has no volumes unless its revision is above `known_revision`.
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision = 0) const;
-  // Returns 0 if none is stored.
-  [[nodiscard]] uint64_t load_removal_count(PoolId pool_id) const;
   [[nodiscard]] std::set<PoolId> list_pools() const;
   // Returns by how much the catalogs may grow.
   [[nodiscard]] uint64_t get_free_bytes() const {

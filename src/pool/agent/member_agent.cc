@@ -90,29 +90,13 @@ void MemberAgent::check_device(double used_fraction) {
   if (std::exchange(is_device_slow_, is_slow) != is_slow) schedule_reports();
   const bool lacks_granted_space = context_.replica_host.get_standby_space().blocks_granted_writes();
   if (std::exchange(context_.lacks_granted_space, lacks_granted_space) != lacks_granted_space) schedule_reports();
-  if (context_.removal_count < context_.server.membership.get_removal_count() && config_confirmation_.is_empty())
-    config_confirmation_.spawn(confirm_configs_after_removal());
-
+  const bool is_removed = context_.server.membership.is_removed(get_server_id(context_.server.get_local_server()));
+  if (is_removed && !context_.ledger.is_draining() && deferred_drains_.is_empty()) defer_drain(true);
   const TimePoint now = context_.server.runtime.get_time();
   overhead_.add_sample({now, context_.shaper.get_device_counters().io_units, context_.shaper.get_delivered_units()},
                        used_fraction);
   const double excess_iops = overhead_.get_excess_iops(context_.ledger.get_totals());
   if (excess_iops > 0 && load_shedding_throttle_.try_acquire(now)) shed_load(excess_iops);
-}
-
-// Until then, a rebuild counts the removed server's rack as lost together with those that are removed later.
-Task<> MemberAgent::confirm_configs_after_removal() {
-  constexpr double kFleetConfirmationsPerSecond = 500;
-  Runtime& runtime = context_.server.runtime;
-  membership::Membership& membership = context_.server.membership;
-  co_await sleep_for(runtime, runtime.get_random().add_jitter(
-                                  membership.get_fleet_size().get_shared_interval(kFleetConfirmationsPerSecond)));
-  const uint64_t removal_count = membership.get_removal_count();
-  if (!(co_await membership.wait_for_cluster_save()).ok()) co_return;
-  context_.removal_count = removal_count;
-  for (auto& [pool_id, pool] : pools_) {
-    if (pool.has_recent_removals()) pool.schedule_report();
-  }
 }
 
 // The choice is random because only a replica's manager finds out whether it fits elsewhere.
@@ -162,18 +146,21 @@ Task<> MemberAgent::announce_stop() {
   }
 }
 
-Task<> MemberAgent::wait_for_repairs() {
-  constexpr Duration kManagerTimeout = 30s;
-  constexpr Duration kReportInterval = 1s;
-  Runtime& runtime = context_.server.runtime;
-  const TimePoint deadline = runtime.get_time() + kManagerTimeout;
-  const auto is_needed = [&](const auto& entry) {
-    return entry.second.is_repair_source().value_or(runtime.get_time() < deadline);
+Task<> MemberAgent::wait_for_removal() {
+  constexpr Duration kPollInterval = 3s;
+  const ServerContext& server = context_.server;
+  const ServerId server_id = get_server_id(server.get_local_server());
+  // A stalled disk cannot release its grants.
+  const auto is_finished = [&] {
+    return server.membership.is_fenced(server_id) ||
+           (server.membership.is_removed(server_id) &&
+            (is_empty() || is_drained() || get_disk_condition() == proto::DISK_CONDITION_STALLED));
   };
-  do {
-    schedule_reports();
-    co_await sleep_for(runtime, kReportInterval);
-  } while (std::ranges::any_of(pools_, is_needed));
+  if (!is_finished()) {
+    while (!is_finished()) co_await sleep_until(server.runtime, server.runtime.get_next_tick(kPollInterval));
+    // This server may be the only one that knows of the removal so far.
+    if (!server.membership.is_fenced(server_id)) co_await sleep_for(server.runtime, kPollInterval);
+  }
   for (const auto& [pool_id, pool] : pools_) {
     log_warning("the disk of this removed server keeps data of pool {}; check the pool's events before you erase it",
                 pool.get_pool_name());
@@ -205,6 +192,12 @@ bool MemberAgent::is_drained() const {
 void MemberAgent::publish_drain() const {
   context_.server.monitor.set_draining(context_.ledger.is_draining());
   context_.server.monitor.set_undrained_grants(has_undrained_grants());
+}
+
+std::map<PoolId, std::string> MemberAgent::list_pools() const {
+  std::map<PoolId, std::string> names;
+  for (const auto& [pool_id, pool] : pools_) names[pool_id] = pool.get_pool_name();
+  return names;
 }
 
 std::optional<PoolId> MemberAgent::find_pool_id(std::string_view pool_name) const {
@@ -369,11 +362,6 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
     if (pools_.contains(pool_id)) pools_.at(pool_id).apply_stored_configs();
     *response.mutable_report() =
         pools_.contains(pool_id) ? pools_.at(pool_id).make_report() : context_.make_empty_report();
-    const membership::Membership& membership = context_.server.membership;
-    proto::RecentRemovals& removals = *response.mutable_report()->mutable_recent_removals();
-    removals.set_removal_count(membership.get_removal_count());
-    for (proto::ServerRef& server : membership.list_removals_after(layout_store_.load_removal_count(pool_id)))
-      *removals.add_servers() = std::move(server);
   }
   if (proto::LayoutPart part = load_part(pool_id, request.known_revision()); part.has_catalog()) {
     if (!request.accepts_shard_bitmaps()) replication::expand_volumes(*part.mutable_catalog()->mutable_volumes());
@@ -402,11 +390,18 @@ Task<Status> MemberAgent::set_draining(bool is_draining) {
   co_return absl::OkStatus();
 }
 
+void MemberAgent::defer_drain(bool is_draining) {
+  is_drain_requested_ = is_draining;
+  deferred_drains_.spawn([this, is_draining]() -> Task<> { (co_await set_draining(is_draining)).IgnoreError(); });
+}
+
 ResponseTask<proto::SetDrainRequest> MemberAgent::handle_request(proto::SetDrainRequest request) {
+  if (!request.is_draining() &&
+      context_.server.membership.is_removed(get_server_id(context_.server.get_local_server()))) {
+    co_return absl::FailedPreconditionError("the server is removed, and can rejoin only with an empty disk");
+  }
   if (get_disk_condition() == proto::DISK_CONDITION_STALLED) {
-    is_drain_requested_ = request.is_draining();
-    deferred_drains_.spawn(
-        [this, request]() -> Task<> { (co_await set_draining(request.is_draining())).IgnoreError(); });
+    defer_drain(request.is_draining());
   } else {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await set_draining(request.is_draining()));
   }

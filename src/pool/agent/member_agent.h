@@ -23,12 +23,13 @@ class MemberAgent {
 
   // Loads the ledger, and announces the restart to the managers. `handle_ledger_change` runs after each later change.
   Status start(bool is_newly_formatted, std::function<void()> handle_ledger_change);
-  // Call about once a second. Tells the managers if the device has become slow, has recovered or is overloaded.
+  // Call about once a second. Tells the managers if the device has become slow, has recovered or is overloaded, and
+  // starts the drain of a removed server.
   void check_device(double used_fraction);
   // Tells the managers that a restart is likely. Returns within a second.
   Task<> announce_stop();
   // See server::Server.
-  Task<> wait_for_repairs();
+  Task<> wait_for_removal();
   // Makes every pool report to its manager.
   Task<Status> set_draining(bool is_draining);
   void schedule_reports();
@@ -39,6 +40,8 @@ class MemberAgent {
   // Whether the server has neither grants nor groups.
   [[nodiscard]] bool is_empty() const;
   [[nodiscard]] bool is_drained() const;
+  // Returns the name of each pool with a grant here. The name is empty until the catalog has arrived.
+  [[nodiscard]] std::map<PoolId, std::string> list_pools() const;
   [[nodiscard]] std::optional<PoolId> find_pool_id(std::string_view pool_name) const;
   // Has no catalog if this server is no member of the pool.
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision) const {
@@ -56,7 +59,7 @@ class MemberAgent {
   Task<> release_grant(proto::Grant grant);
   bool describe_grant(proto::MovableGrant& listing) const;
   void prune_pools();
-  Task<> confirm_configs_after_removal();
+  void defer_drain(bool is_draining);
   [[nodiscard]] bool has_undrained_grants() const;
   void publish_drain() const;
   void complete_bid(proto::Bid& bid) const;
@@ -82,7 +85,6 @@ class MemberAgent {
   Rebalancer rebalancer_{context_};
   bool is_drain_requested_ = false;  // By the last of deferred_drains_.
   TaskScope deferred_drains_;        // Wait for a stalled disk.
-  TaskScope config_confirmation_;
   std::vector<rpc::Registration> registrations_;
 };
 

@@ -4,7 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/test_hooks.h"
-#include "pool/manager/recovery.h"
+#include "pool/recovery/pool_rebuild.h"
 #include "pool/state/volume_allocation.h"
 #include "rpc/hedged_call.h"
 #include "runtime/parallel.h"
@@ -236,32 +236,14 @@ Task<> PoolMember::run_reports() {
   }
 }
 
-bool PoolMember::has_recent_removals() const {
-  return context_.layout_store.load_removal_count(pool_id_) < context_.removal_count;
-}
-
-bool PoolMember::has_latest_configs(const proto::MemberReport& report,
-                                    const proto::ReportMemberRequest::Response& response) const {
-  return std::ranges::equal(report.grants(), response.config_numbers(), [&](const auto& entry, uint64_t number) {
-    const uint64_t stored_number = context_.layout_store.load_config(pool_id_, entry.grant().shard_index()).number();
-    return stored_number >= number || stored_number == 0;
-  });
-}
-
 Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
   proto::ReportMemberRequest request;
   request.set_pool_id(to_number(pool_id_));
   *request.mutable_report() = make_report();
-  const uint64_t removal_count = context_.removal_count;
-  request.set_requests_config_numbers(has_recent_removals());
-  const bool is_removed = context_.server.membership.is_removed(get_server_id(context_.server.get_local_server()));
-  if (is_removed) *request.mutable_stored_configs() = context_.layout_store.load_part(pool_id_, UINT64_MAX).configs();
   const bool is_stopping = context_.is_stopping;
   const Address previous_address = manager_address_;
   const auto response = co_await rpc::call_any(context_.server.runtime, context_.server.endpoint, std::move(addresses),
                                                request, kReportHedging);
-  if (response.ok() && request.requests_config_numbers() && has_latest_configs(request.report(), *response))
-    context_.layout_store.save_removal_count(pool_id_, removal_count);
   // If a new manager has called meanwhile, the report may have gone to its deposed predecessor.
   if (manager_address_ == previous_address) {
     manager_address_ = response.ok() ? response->manager_address() : "";
@@ -269,7 +251,6 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
   } else {
     is_report_due_ = true;
   }
-  if (response.ok() && is_removed) is_repair_source_ = response->is_repair_source();
   if (!response.ok() || response->disowned_grant_ids().empty()) co_return response.status();
   FEDPOOL_COVER("pool.disowned_grant");
   context_.handle_abandonment();
@@ -295,9 +276,7 @@ Task<Status> PoolMember::report_through_directory() {
   }
   std::vector<Address> addresses;
   if (pool.ok()) add_addresses(addresses, pool->voters());
-  const Status status = co_await send_report(std::move(addresses));
-  if (!status.ok()) co_await maybe_recreate_group(context_.server, context_.layout_store.load_part(pool_id_), pool);
-  co_return status;
+  co_return co_await send_report(std::move(addresses));
 }
 
 Task<Status> PoolMember::release_grants(proto::ReleaseRequest request) {

@@ -22,7 +22,6 @@ struct AgentContext {
   // Runs when this server learns that a replica was moved off it in its absence.
   std::function<void()> handle_abandonment;
   uint64_t report_sequence = 0;
-  uint64_t removal_count = 0;  // A value of Membership::get_removal_count() that is durable.
   std::optional<TimePoint> directory_call_time;
   bool lacks_granted_space = false;
   bool is_stopping = false;
@@ -54,12 +53,8 @@ class PoolMember {
   // May omit the grants that are unchanged since the report `base_sequence`.
   [[nodiscard]] proto::MemberReport make_report(uint64_t base_sequence = 0);
   void schedule_report();
-  // See proto::RecentRemovals. Each report then asks the manager to confirm the configs.
-  [[nodiscard]] bool has_recent_removals() const;
   // Whether the manager has answered a report with is_stopping.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
-  // See proto::ReportMemberRequest. nullopt until a manager has answered since this server learned of its removal.
-  [[nodiscard]] std::optional<bool> is_repair_source() const { return is_repair_source_; }
   // Sends `request` once, if the manager is known, and ignores the outcome.
   template <typename Request>
   void notify_manager(Request request) {
@@ -81,8 +76,6 @@ class PoolMember {
   void adopt_catalog(proto::PoolLayout catalog);
   Task<> fetch_catalog_from(proto::ServerRef server);
   Task<> run_reports();
-  [[nodiscard]] bool has_latest_configs(const proto::MemberReport& report,
-                                        const proto::ReportMemberRequest::Response& response) const;
   // A failure clears manager_address_.
   Task<Status> send_report(std::vector<Address> addresses);
   Task<Status> report_through_directory();
@@ -102,7 +95,6 @@ class PoolMember {
   bool is_report_due_ = false;
   bool is_applying_update_ = false;
   bool has_announced_stop_ = false;
-  std::optional<bool> is_repair_source_;
   Condition report_scheduled_;
   TaskScope catalog_calls_;
   TaskScope tasks_;

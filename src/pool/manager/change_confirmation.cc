@@ -31,7 +31,7 @@ ServerNames find_missing_majorities(const ManagerContext& context, const ServerI
     const replication::ShardQuorum quorum(shard.config());
     const replication::MemberSet missing = quorum.select_members([&](const proto::ShardMember& member) {
       const ServerId server_id = get_server_id(member.server());
-      return !answered_ids.contains(server_id) && !context.server.membership.is_removed(server_id);
+      return !answered_ids.contains(server_id) && !context.server.membership.is_fenced(server_id);
     });
     if (!replication::WriteHistory(quorum).may_be_majority(missing)) continue;
     // A majority of empty disks is outside the fault model, and must not keep a lost pool from being deleted.

@@ -30,26 +30,11 @@ class LayoutCollector {
     return wait_for_calls();
   }
 
-  Task<> search_fleet(membership::FleetPoll::SilenceListener handle_silence) {
-    membership::FleetPoll poll(server_.runtime, server_.endpoint, server_.membership,
-                               server_.get_local_server().address(),
-                               [this](proto::ServerRef server) { return fetch_part(std::move(server), timeout_); });
-    while (true) {
-      std::set<std::string> silent_names = co_await poll.ask_fleet();
-      silent_names.merge(co_await poll.ask_servers(list_silent_members()));
-      for (const proto::ServerRef& member : list_silent_members()) silent_names.insert(member.name());
-      handle_silence(silent_names);
-      if (silent_names.empty()) co_return;
-    }
-  }
-
   void find_unlocated_shards() { result_.unlocated_shards = list_unlocated_shards(); }
 
   CollectedLayout take_result() {
-    for (const proto::ServerRef& member : list_silent_members()) result_.silent_servers.insert(member.name());
-    named_voters_.insert(named_servers_.begin(), named_servers_.end());
-    for (const auto& [server_id, server] : named_voters_) {
-      if (server_.membership.is_removed(server_id)) result_.removed_servers.push_back(server);
+    for (const auto& [server_id, server] : named_servers_) {
+      if (!has_answered(server)) result_.silent_servers.push_back(server);
     }
     for (auto& [shard_index, config] : configs_) *result_.layout.add_shards() = std::move(config);
     *result_.layout.mutable_voters() = std::move(voters_);
@@ -60,15 +45,6 @@ class LayoutCollector {
   Task<> wait_for_calls() {
     while (!calls_.is_empty() && server_.runtime.get_time() < deadline_) co_await call_finished_.wait_until(deadline_);
     calls_.cancel_all();
-    deadline_ = TimePoint::min();
-  }
-
-  [[nodiscard]] std::vector<proto::ServerRef> list_silent_members() const {
-    std::vector<proto::ServerRef> members;
-    for (const auto& [server_id, member] : named_servers_) {
-      if (!has_answered(member) && !server_.membership.is_removed(server_id)) members.push_back(member);
-    }
-    return members;
   }
 
   [[nodiscard]] std::set<uint32_t> list_unlocated_shards() const {
@@ -94,7 +70,6 @@ class LayoutCollector {
       result_.term = part.roster().term();
       voters_ = part.roster().voters();
     }
-    for (const proto::ServerRef& voter : part.roster().voters()) named_voters_.try_emplace(get_server_id(voter), voter);
     for (const proto::ServerRef& member : part.roster().members()) add_server(member);
     for (const proto::ShardConfig& config : part.configs()) {
       if (!replication::validate_config(config).ok()) continue;
@@ -109,7 +84,7 @@ class LayoutCollector {
 
   void add_server(const proto::ServerRef& member) {
     const ServerId server_id = get_server_id(member);
-    if (!named_servers_.try_emplace(server_id, member).second || server_.membership.is_removed(server_id)) return;
+    if (!named_servers_.try_emplace(server_id, member).second || server_.membership.is_fenced(server_id)) return;
     if (server_.runtime.get_time() < deadline_) calls_.spawn(ask_member(member));
   }
 
@@ -194,7 +169,6 @@ class LayoutCollector {
   google::protobuf::RepeatedPtrField<proto::ServerRef> voters_;
   std::set<uint32_t> located_shards_;
   std::map<ServerId, proto::ServerRef> named_servers_;  // In a roster or a config.
-  std::map<ServerId, proto::ServerRef> named_voters_;
   std::set<ServerId> answered_ids_;
   std::set<ServerId> replaced_ids_;
   Condition call_finished_;
@@ -223,16 +197,6 @@ Task<CollectedLayout> collect_layout_and_reports(const ServerContext& server, pr
                                                  proto::PoolRoster roster, Duration timeout) {
   LayoutCollector collector(server, timeout, /*requests_reports=*/true);
   co_await collector.collect_parts(std::move(layout), std::move(roster));
-  collector.find_unlocated_shards();
-  co_return collector.take_result();
-}
-
-Task<CollectedLayout> collect_complete_layout(const ServerContext& server, proto::PoolLayout layout,
-                                              proto::PoolRoster roster, Duration call_timeout,
-                                              membership::FleetPoll::SilenceListener handle_silence) {
-  LayoutCollector collector(server, call_timeout, /*requests_reports=*/true);
-  co_await collector.collect_parts(std::move(layout), std::move(roster));
-  if (!FEDPOOL_PLANTED_BUG("pool.collect_only_from_roster")) co_await collector.search_fleet(std::move(handle_silence));
   collector.find_unlocated_shards();
   co_return collector.take_result();
 }

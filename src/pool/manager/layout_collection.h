@@ -4,7 +4,6 @@
 #include <set>
 #include <string>
 
-#include "membership/fleet_poll.h"
 #include "pool/member.pb.h"
 #include "pool/server_context.h"
 
@@ -15,11 +14,10 @@ struct CollectedLayout {
   proto::PoolLayout layout;
   uint64_t term = 0;                                // Of the newest roster.
   std::set<ServerId> members;                       // The servers that store a part.
-  std::set<std::string> silent_servers;             // Names of those that did not answer and are not removed.
+  std::vector<proto::ServerRef> silent_servers;     // Those that a roster or a config names, and that did not answer.
   bool has_voter = false;                           // A server that answered has a replica of the pool's group.
   bool is_pool_deleted = false;                     // A server that answered has a tombstone of the pool.
   std::map<ServerId, proto::MemberReport> reports;  // Not from collect_layout().
-  std::vector<proto::ServerRef> removed_servers;    // Those that a roster or a config names.
   // Indices that a volume uses, and for which no part has a config. Not from collect_layout().
   std::set<uint32_t> unlocated_shards;
 
@@ -37,11 +35,5 @@ Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLay
 
 Task<CollectedLayout> collect_layout_and_reports(const ServerContext& server, proto::PoolLayout layout,
                                                  proto::PoolRoster roster, Duration timeout);
-
-// As collect_layout(), but asks every server of the fleet, because the rosters and configs may predate a move. Runs
-// until all have answered or are removed.
-Task<CollectedLayout> collect_complete_layout(const ServerContext& server, proto::PoolLayout layout,
-                                              proto::PoolRoster roster, Duration call_timeout,
-                                              membership::FleetPoll::SilenceListener handle_silence);
 
 }  // namespace fedpool::pool

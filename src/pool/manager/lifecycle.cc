@@ -9,7 +9,6 @@
 #include "base/test_hooks.h"
 #include "pool/manager/layout_collection.h"
 #include "pool/manager/pool_status.h"
-#include "pool/manager/recovery.h"
 #include "pool/state/catalog_commands.h"
 #include "rpc/call_errors.h"
 #include "runtime/parallel.h"
@@ -45,7 +44,7 @@ constexpr size_t kTombstoneWindowSize = 64;
 }  // namespace
 
 Task<> Lifecycle::start_managing() {
-  while (context_.needs_recovery()) co_await recover_state();
+  while (context_.needs_recovery()) co_await context_.changed.wait();
   if (is_in_phase(PoolHeader::CREATING)) {
     const bool is_replicated = co_await wait_for_replication();
     Status status = absl::UnavailableError("no second server has joined the pool's group");
@@ -75,52 +74,6 @@ Task<bool> Lifecycle::wait_for_replication() {
     co_await context_.changed.wait_until(retry_time);
   }
   co_return false;
-}
-
-Task<> Lifecycle::recover_state() {
-  const ReplicatedState& state = context_.state;
-  // A silent server may be the only one that has a shard's latest config.
-  const auto handle_silence = [this](const std::set<std::string>& names) {
-    recovery_blocked_reason_ = names.empty() ? "" : fmt::format(": restart or remove {}", fmt::join(names, ", "));
-  };
-  Task<CollectedLayout> collection =
-      is_in_phase(PoolHeader::DELETING)
-          ? collect_layout(context_.server, make_trusted_layout(state), context_.roster, rpc::kCallTimeout)
-          : collect_complete_layout(context_.server, make_trusted_layout(state), context_.roster, rpc::kCallTimeout,
-                                    handle_silence);
-  CollectedLayout collected = co_await collection;
-  FEDPOOL_COVER("pool.recover_state");
-  // The registration then fails, and the deletion runs again.
-  if (collected.is_pool_deleted) {
-    const Status status = co_await context_.server.directory.unregister_pool(state.get_pool_id());
-    if (!status.ok()) co_return co_await delay_recovery(get_message(status));
-  }
-  const Result<proto::PoolRef> registered =
-      co_await context_.server.directory.find_pool_by_id(state.get_pool_id(), /*was_registered=*/false, {});
-  if (absl::IsUnavailable(registered.status())) co_return co_await delay_recovery(get_message(registered.status()));
-  account_for_lost_configs(context_.server, state, registered, collected);
-  proto::PoolCommand command = make_recovery_command(state, collected.layout, collected.reports);
-  google::protobuf::RepeatedPtrField<proto::ShardRecord> shards;
-  shards.Swap(command.mutable_shards());
-  // The shards may need several commands. The catalog is in the first, because after that one a successor prefers the
-  // group's catalog to those of the members. The last ends the recovery.
-  do {
-    const uint64_t max_bytes = context_.group.get_max_command_bytes() / 2;
-    for (uint64_t byte_count = command.ByteSizeLong(); !shards.empty() && byte_count < max_bytes; shards.RemoveLast()) {
-      byte_count += (*command.add_shards() = *shards.rbegin()).ByteSizeLong();
-    }
-    if (shards.empty()) {
-      if (!command.has_header()) *command.mutable_header() = state.get_header();
-      command.mutable_header()->set_rebuild_count(context_.group.get_rebuild_count());
-    }
-    const Status status = co_await context_.log.commit_command([&] { return std::exchange(command, {}); });
-    if (!status.ok()) co_return co_await delay_recovery(get_message(status));
-  } while (!shards.empty());
-}
-
-Task<> Lifecycle::delay_recovery(std::string blocked_reason) {
-  recovery_blocked_reason_ = ": " + blocked_reason;
-  co_await retry_.wait();
 }
 
 Task<> Lifecycle::run_phases() {
@@ -201,11 +154,9 @@ Lifecycle::Registration Lifecycle::make_registration() const {
 
 Task<Status> Lifecycle::register_pool(bool was_registered) {
   Registration registration = make_registration();
-  proto::PoolRef pool = make_pool_ref();
-  pool.set_state_revision(context_.state.get_snapshot().revision());
   proto::DirectoryPosition position = context_.state.get_header().registered_position();
   const Status status = co_await context_.server.directory.register_pool(
-      std::move(pool), context_.log.get_stamp().term(), was_registered, &position);
+      make_pool_ref(), context_.log.get_stamp().term(), was_registered, &position);
   if (status.ok()) registered_position_ = std::move(position);
   registered_ = status.ok() ? std::move(registration) : Registration();
   co_return status;
@@ -358,7 +309,7 @@ Status Lifecycle::check_deletion_progress() const {
 void Lifecycle::add_health(proto::PoolStatus& status) const {
   if (context_.needs_recovery()) {
     add_reason(status, proto::POOL_STATE_DEGRADED,
-               "the pool's group was rebuilt, and waits for the layout from every server" + recovery_blocked_reason_);
+               "the pool's group was rebuilt, and waits for `fedpool cluster recover` to merge the members' layout");
   }
   if (const Status progress = check_deletion_progress(); !progress.ok()) {
     add_reason(status, proto::POOL_STATE_UNAVAILABLE, get_message(progress));

@@ -34,8 +34,6 @@ class Lifecycle {
   using Registration = std::pair<std::string, uint64_t>;
 
   Task<bool> wait_for_replication();
-  Task<> recover_state();
-  Task<> delay_recovery(std::string blocked_reason);
   Task<> run_phases();
   Task<Status> wait_for_placement();
   Task<> finish_creation(Status outcome);
@@ -52,7 +50,6 @@ class Lifecycle {
   [[nodiscard]] bool is_in_phase(proto::PoolHeader::Phase phase) const { return context_.state.get_phase() == phase; }
 
   ManagerContext& context_;
-  std::string recovery_blocked_reason_;
   Status registration_status_;
   Registration registered_;
   proto::DirectoryPosition registered_position_;

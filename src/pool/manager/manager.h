@@ -16,6 +16,7 @@
 #include "pool/manager/slo_recorder.h"
 #include "pool/manager/target_progress.h"
 #include "pool/manager/traffic_monitor.h"
+#include "pool/recovery.pb.h"
 #include "pool/state/catalog_commands.h"
 
 namespace fedpool::pool {
@@ -53,7 +54,7 @@ class Manager {
   ResponseTask<proto::RelayAttachmentsRequest> handle_request(proto::RelayAttachmentsRequest request);
   ResponseTask<proto::ResolveNamesRequest> handle_request(proto::ResolveNamesRequest request);
   ResponseTask<proto::SetPoolTargetRequest> handle_request(proto::SetPoolTargetRequest request);
-  ResponseTask<proto::AcceptLossRequest> handle_request(proto::AcceptLossRequest request);
+  ResponseTask<proto::RecoverPoolRequest> handle_request(proto::RecoverPoolRequest request);
   ResponseTask<proto::IssueCredentialRequest> handle_request(proto::IssueCredentialRequest request);
   ResponseTask<proto::ReportMemberRequest> handle_request(proto::ReportMemberRequest request);
   ResponseTask<proto::MoveGrantRequest> handle_request(proto::MoveGrantRequest request);
@@ -118,8 +119,6 @@ class Manager {
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
   // As commit_change(), followed by confirm_catalog().
   Task<Confirmation> change_catalog(PoolLog::CommandFactory make_command, RackRequirement requirement);
-  // Returns whether the server is needed as the source of a repair.
-  Task<bool> handle_removed_member(const proto::ReportMemberRequest& request);
   [[nodiscard]] std::vector<uint64_t> find_unknown_grants(const proto::MemberReport& report) const;
 
   ManagerContext context_;
@@ -136,7 +135,6 @@ class Manager {
   std::string settings_;  // Encodes the parts of the header that concern every shard.
   TimePoint idle_pass_time_;
   std::vector<ServerId> preferred_voter_ids_;
-  std::set<ServerId> returned_server_ids_;  // The removed servers for which this manager has recorded an event.
   std::map<ServerId, MemberSession> sessions_;
   AuctionRunner auctions_{context_};
   Lifecycle lifecycle_{context_};

@@ -19,6 +19,7 @@ struct ManagerContext {
   uint64_t roster_version = 0;
   CallPacer call_pacer{server.runtime};
   ShardQueue shard_queue;
+  bool is_merging_layouts = false;  // See merge_member_layouts().
   // Notified after each change of the state or of the observations.
   Condition changed{server.runtime};
 

@@ -7,6 +7,7 @@
 #include "pool/manager/manager.h"
 #include "pool/manager/metadata_admission.h"
 #include "pool/reconciler/shard_availability.h"
+#include "pool/recovery/pool_rebuild.h"
 
 namespace fedpool::pool {
 namespace {
@@ -15,57 +16,12 @@ constexpr size_t kCredentialKeyBytes = 32;
 constexpr Duration kCapacityTimeout = 5s;
 constexpr uint64_t kMaxAwaitedCopyBytes = 8 * kMiB;
 constexpr Duration kMoveRequestLifetime = 3s;
-constexpr Duration kSourceReportLifetime = 5s;
 // A gateway reports the end of an attachment at once, so its report may be on the way.
 constexpr Duration kDetachmentTimeout = 1s;
 constexpr Duration kDetachmentPollInterval = 20ms;
 constexpr Duration kEvictionTimeout = 4s;
 constexpr Duration kEvictionPollInterval = 100ms;
 constexpr size_t kMaxListedNameCount = 8;
-
-// Covers as many further shards as fit in one command, and adds them to `accepted_shards`.
-proto::PoolCommand make_loss_command(const ReplicatedState& state, const Observations& observations,
-                                     std::set<uint32_t>& accepted_shards) {
-  proto::PoolCommand command;
-  for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (command.shards_size() >= get_max_shards_per_command(observations)) break;
-    if (!shard.has_config()) continue;
-    const replication::ShardQuorum quorum(shard.config());
-    if (has_loss_to_accept(quorum, observations) && accepted_shards.insert(shard.shard_index()).second) {
-      (*command.add_shards() = shard).set_is_loss_accepted(true);
-    }
-  }
-  return command;
-}
-
-// Whether the sender has seen no move of the shard. Every move involves a majority of the replicas, so a majority of
-// such senders has each write of the lost configs. Beside an even number of replicas, an unknown standby may have
-// voted.
-bool excludes_lost_move(const proto::ReportMemberRequest& request, const proto::ShardConfig& config) {
-  const auto stored =
-      std::ranges::find(request.stored_configs(), config.shard_index(), &proto::ShardConfig::shard_index);
-  return stored != request.stored_configs().end() && stored->next_replicas().empty() &&
-         config.replicas_size() % 2 == 1 &&
-         std::ranges::equal(stored->replicas(), config.replicas(), {}, &proto::ShardMember::grant_id,
-                            &proto::ShardMember::grant_id);
-}
-
-// Returns the shards that wait for `pool accept-loss`, and whose writes the removed sender of `request` may have.
-std::set<uint32_t> list_source_shards(const ManagerContext& context, const proto::ReportMemberRequest& request) {
-  std::set<uint32_t> shard_indices;
-  if (request.report().disk_evidence().is_rolled_back()) return shard_indices;
-  const auto& shards = context.state.get_shards();
-  for (const proto::GrantReport& entry : request.report().grants()) {
-    const uint32_t index = entry.grant().shard_index();
-    if (std::cmp_greater_equal(index, shards.size()) || !shards[index].has_config()) continue;
-    const proto::ShardConfig& config = shards[index].config();
-    if (replication::has_partial_history(config) && !excludes_lost_move(request, config)) continue;
-    const replication::ShardQuorum quorum(config);
-    if (quorum.find_member(GrantId{entry.grant().grant_id()}) && needs_operator(quorum, context.observations))
-      shard_indices.insert(index);
-  }
-  return shard_indices;
-}
 
 }  // namespace
 
@@ -226,19 +182,14 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   co_return make_response<proto::SetPoolTargetRequest>(confirmation, std::move(response));
 }
 
-ResponseTask<proto::AcceptLossRequest> Manager::handle_request(proto::AcceptLossRequest /*request*/) {
+ResponseTask<proto::RecoverPoolRequest> Manager::handle_request(proto::RecoverPoolRequest request) {
+  const std::set<ServerId> lost_ids = membership::to_server_ids(request.lost_server_ids());
+  FEDPOOL_CO_RETURN_IF_ERROR(context_.server.membership.check_fenced(lost_ids));
+  if (context_.needs_recovery())
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await merge_member_layouts(context_, request.recovery()));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_reports());
-  std::set<uint32_t> accepted_shards;
-  size_t previous_count = 0;
-  do {
-    previous_count = accepted_shards.size();
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change(
-        [&] { return make_loss_command(context_.state, context_.observations, accepted_shards); }));
-  } while (accepted_shards.size() > previous_count);
-  if (!accepted_shards.empty()) co_return proto::AcceptLossRequest::Response();
-  co_return absl::FailedPreconditionError(
-      "pool " + context_.state.get_header().name() +
-      " has no loss to accept: each shard is readable, or waits for a server that is not removed");
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_lost_members(context_, request.recovery(), lost_ids));
+  co_return proto::RecoverPoolRequest::Response();
 }
 
 ResponseTask<proto::IssueCredentialRequest> Manager::handle_request(proto::IssueCredentialRequest request) {
@@ -256,50 +207,17 @@ ResponseTask<proto::IssueCredentialRequest> Manager::handle_request(proto::Issue
   co_return make_response<proto::IssueCredentialRequest>(confirmation, std::move(response));
 }
 
-// No grant of a removed server is disowned, because it may have acknowledged writes behind a partition.
-Task<bool> Manager::handle_removed_member(const proto::ReportMemberRequest& request) {
-  if (context_.needs_recovery()) co_return true;
-  const proto::MemberReport& report = request.report();
-  const ServerId server_id = get_server_id(report.server());
-  std::set<uint32_t> shard_indices = list_source_shards(context_, request);
-  const bool is_source = !shard_indices.empty();
-  if (is_source) {
-    MemberView& member = context_.observations.members.at(server_id);
-    member.source_end_time = context_.get_time() + kSourceReportLifetime;
-    member.source_shard_indices = std::move(shard_indices);
-    member.source_report = report;
-    context_.notify_server_change(server_id);
-  }
-  const auto has_data = [](const proto::GrantReport& grant) { return grant.used_bytes() > 0; };
-  if (std::ranges::none_of(report.grants(), has_data) || returned_server_ids_.contains(server_id)) co_return is_source;
-  const Status status = co_await commit_change([&] {
-    proto::PoolCommand command;
-    add_event(command, "removed_server_returned",
-              fmt::format("the removed {} still runs; {}", report.server().name(),
-                          is_source ? "a repair copies its data"
-                                    : "if a loss was accepted meanwhile, its disk may have the only copies of writes"));
-    return command;
-  });
-  if (status.ok()) returned_server_ids_.insert(server_id);
-  co_return is_source;
-}
-
 ResponseTask<proto::ReportMemberRequest> Manager::handle_request(proto::ReportMemberRequest request) {
   const proto::MemberReport& report = request.report();
-  // The removed servers must report to the manager of the others.
-  if (context_.server.membership.is_removed(get_server_id(context_.server.get_local_server())))
-    co_return absl::UnavailableError("the manager's server is removed");
   proto::ReportMemberRequest::Response response;
   response.set_manager_address(context_.server.get_local_server().address());
-  if (context_.server.membership.is_removed(get_server_id(report.server()))) {
-    response.set_is_repair_source(co_await handle_removed_member(request));
-    co_return response;
-  }
+  // No grant of a fenced server is disowned, because its disk may have the only copies of writes.
+  if (context_.server.membership.is_fenced(get_server_id(report.server()))) co_return response;
   if (context_.needs_recovery()) co_return response;
   if (const auto session = sessions_.find(get_server_id(report.server())); session != sessions_.end()) {
     session->second.apply_report(report);
   }
-  if (find_unknown_grants(report).empty() && !request.requests_config_numbers()) co_return response;
+  if (find_unknown_grants(report).empty()) co_return response;
 
   // Every intent is committed before its award. So a grant that is still unknown after the confirmation was dropped.
   if (!FEDPOOL_PLANTED_BUG("pool.disown_without_confirmation")) {
@@ -307,11 +225,6 @@ ResponseTask<proto::ReportMemberRequest> Manager::handle_request(proto::ReportMe
   }
   for (const uint64_t grant_id : find_unknown_grants(report)) response.add_disowned_grant_ids(grant_id);
   *response.mutable_stamp() = context_.log.get_stamp();
-  const auto& shards = context_.state.get_shards();
-  for (const proto::GrantReport& entry : report.grants()) {
-    const uint32_t index = entry.grant().shard_index();
-    response.add_config_numbers(std::cmp_less(index, shards.size()) ? shards[index].config().number() : 0);
-  }
   co_return response;
 }
 

@@ -91,14 +91,13 @@ struct Problem {
     if (!restarted_servers.empty()) return fmt::format("; if this lasts, {}", kConfirmationRemedy);
     if (!suspended_servers.empty())
       return "; restore the servers, or start the rebooted one at its former address and host, from its original disk";
-    return "; restore the servers, or declare them permanently gone with `fedpool server remove`";
+    return fmt::format("; restore the servers or, {}", kRecoveryRemedy);
   }
 };
 
 struct Problems {
   Problem lost;
   Problem with_accepted_loss;
-  Problem on_removed_servers;
   Problem unconfirmed;
   Problem unreadable;
   Problem unwritable;
@@ -119,9 +118,7 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
                                                        quorum.count_racks(current & quorum.get_next_replicas()))});
   const ShardAvailability availability = get_shard_availability(quorum, observations);
   if (availability == ShardAvailability::kReadOnly) problems.unwritable.add_shard(shard, observations);
-  if (availability == ShardAvailability::kLost && has_removed_sources(quorum, observations)) {
-    problems.on_removed_servers.add_shard(shard, observations);
-  } else if (availability == ShardAvailability::kLost && shard.is_loss_accepted()) {
+  if (availability == ShardAvailability::kLost && shard.is_loss_accepted()) {
     problems.with_accepted_loss.add_shard(shard, observations);
   } else if (availability > ShardAvailability::kReadOnly) {
     Problem& outage = availability == ShardAvailability::kLost          ? problems.lost
@@ -161,7 +158,7 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
     return problem.shortfall.empty() ? "the manager is acquiring the grants" : problem.shortfall;
   };
   add_problem(problems.lost, proto::POOL_STATE_UNAVAILABLE,
-              fmt::format("may have lost acknowledged writes: {}; `fedpool pool accept-loss` continues without them",
+              fmt::format("may have lost acknowledged writes: {}; `fedpool cluster recover` continues without them",
                           problems.lost.describe_servers("their disks are older than those writes")));
   add_problem(problems.with_accepted_loss, proto::POOL_STATE_UNAVAILABLE,
               "have an accepted loss, and wait for a new replica; " + describe_growth(problems.with_accepted_loss));
@@ -171,9 +168,6 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
   add_problem(problems.unreadable, proto::POOL_STATE_UNAVAILABLE,
               fmt::format("have no read quorum: {}{}", problems.unreadable.describe_servers(),
                           problems.unreadable.describe_quorum_remedy()));
-  add_problem(problems.on_removed_servers, proto::POOL_STATE_DEGRADED,
-              "have their data on removed servers that have returned; keep them running until they exit" +
-                  problems.on_removed_servers.describe_repair());
   add_problem(problems.unwritable, proto::POOL_STATE_DEGRADED,
               fmt::format("serve reads but no writes, because too few racks can store a copy: {}",
                           problems.unwritable.describe_servers()));

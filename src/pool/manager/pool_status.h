@@ -9,6 +9,8 @@
 
 namespace fedpool::pool {
 
+inline constexpr std::string_view kRecoveryRemedy =
+    "if they are gone for good, run `fedpool server remove` and `fedpool cluster recover`";
 inline constexpr std::string_view kConfirmationRemedy =
     "restore the servers, or run `fedpool server confirm --all` if no disk was restored from a copy";
 

@@ -18,7 +18,7 @@ std::string describe_election_remedy(const consensus::Group& group) {
   std::set<std::string> names;
   for (const proto::ServerRef& voter : group.list_unconfirmed_voters()) names.insert(voter.name());
   if (names.empty()) {
-    return "restart a majority of the voters or declare the lost ones permanently gone with `fedpool server remove`";
+    return fmt::format("restart a majority of the voters or, {}", kRecoveryRemedy);
   }
   return fmt::format("{}; rebooted voters that may have an old disk: {}", kConfirmationRemedy, fmt::join(names, ", "));
 }

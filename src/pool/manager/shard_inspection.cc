@@ -22,31 +22,6 @@ struct Outage {
   bool has_unconfirmed_member = false;
 };
 
-void add_member_views(Observations& observations, const replication::ShardQuorum& quorum,
-                      const CollectedLayout& collected) {
-  for (const proto::ShardMember* member : quorum.get_members()) {
-    const auto [entry, is_new] = observations.members.try_emplace(get_server_id(member->server()));
-    const auto report = collected.reports.find(entry->first);
-    if (report == collected.reports.end()) continue;
-    MemberView& view = entry->second;
-    view.peer.incarnation = Incarnation{report->second.incarnation()};
-    if (!is_new) continue;
-    view.has_report = true;
-    for (const proto::GrantReport& grant : report->second.grants())
-      view.grants[GrantId{grant.grant().grant_id()}] = grant;
-  }
-}
-
-// Without a manager, a restarted member may resume under a config that names its earlier incarnation.
-void admit_resumed_members(Observations& observations, const replication::ShardQuorum& quorum) {
-  for (const proto::ShardMember* member : quorum.get_members()) {
-    MemberView& view = observations.members.at(get_server_id(member->server()));
-    const auto report = view.grants.find(GrantId{member->grant_id()});
-    if (report != view.grants.end() && report->second.config_number() > 0)
-      view.peer.incarnation = Incarnation{member->incarnation()};
-  }
-}
-
 replication::MemberSet select_members_in_other_rack(const CollectedLayout& collected,
                                                     const proto::ShardConfig& config) {
   return replication::ShardQuorum(config).select_members([&](const proto::ShardMember& member) {
@@ -103,8 +78,7 @@ void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, si
   Outage unwritable;
   for (const proto::ShardConfig& config : collected.layout.shards()) {
     const replication::ShardQuorum quorum(config, {.in_other_rack = select_members_in_other_rack(collected, config)});
-    add_member_views(observations, quorum, collected);
-    admit_resumed_members(observations, quorum);
+    add_member_views(observations, quorum, collected.reports);
     const ShardAvailability availability = get_shard_availability(quorum, observations);
     if (availability == ShardAvailability::kWritable) continue;
     const bool is_readable = availability == ShardAvailability::kReadOnly || has_read_only_quorum(quorum, observations);
@@ -124,6 +98,28 @@ void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, si
 }
 
 }  // namespace
+
+void add_member_views(Observations& observations, const replication::ShardQuorum& quorum,
+                      const std::map<ServerId, proto::MemberReport>& reports) {
+  for (const proto::ShardMember* member : quorum.get_members()) {
+    const auto [entry, is_new] = observations.members.try_emplace(get_server_id(member->server()));
+    const auto report = reports.find(entry->first);
+    if (report == reports.end()) continue;
+    MemberView& view = entry->second;
+    view.peer.incarnation = Incarnation{report->second.incarnation()};
+    if (!is_new) continue;
+    view.has_report = true;
+    for (const proto::GrantReport& grant : report->second.grants())
+      view.grants[GrantId{grant.grant().grant_id()}] = grant;
+  }
+  // Without a manager, a restarted member may resume under a config that names its earlier incarnation.
+  for (const proto::ShardMember* member : quorum.get_members()) {
+    MemberView& view = observations.members.at(get_server_id(member->server()));
+    const auto report = view.grants.find(GrantId{member->grant_id()});
+    if (report != view.grants.end() && report->second.config_number() > 0)
+      view.peer.incarnation = Incarnation{member->incarnation()};
+  }
+}
 
 Task<> inspect_shards(const ServerContext& server, proto::PoolLayout layout, proto::PoolStatus& status) {
   if (FEDPOOL_PLANTED_BUG("pool.status_skips_inspection")) co_return;

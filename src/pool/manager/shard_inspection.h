@@ -1,9 +1,14 @@
 #pragma once
 
 #include "pool/member.pb.h"
+#include "pool/reconciler/observations.h"
 #include "pool/server_context.h"
 
 namespace fedpool::pool {
+
+// Makes `observations` show the members of `quorum` as `reports` do. Call it before each shard is evaluated.
+void add_member_views(Observations& observations, const replication::ShardQuorum& quorum,
+                      const std::map<ServerId, proto::MemberReport>& reports);
 
 // Asks the members which shards can serve reads and writes, and adds that to `status`. For a pool whose manager is
 // absent or cannot act. `layout` may be outdated. Returns within half a second.

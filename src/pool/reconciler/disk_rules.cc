@@ -19,7 +19,9 @@ using replication::ShardQuorum;
 ShardMember::DiskState observe_disk(const Observations& observations, const ShardMember& member,
                                     ShardMember::DiskState recorded) {
   const MemberView& view = observations.members.at(get_server_id(member.server()));
-  if (view.peer.is_removed || recorded == ShardMember::REMOVED) return ShardMember::REMOVED;
+  // Only a confirmed recovery plan records REMOVED.
+  if (recorded == ShardMember::REMOVED || (view.peer.is_removed && FEDPOOL_PLANTED_BUG("pool.removal_changes_quorum")))
+    return ShardMember::REMOVED;
   if (!view.is_reachable() || view.is_busy) return recorded;
   const proto::GrantReport* report = observations.find_report(member.server(), GrantId{member.grant_id()});
   if (report == nullptr || report->is_superseded()) return ShardMember::OLD;
@@ -43,10 +45,13 @@ void record_caught_up_members(ShardEditor& editor) {
   }
 }
 
+// Continues with the remaining replicas if a confirmed recovery plan has given up the majority.
 void maybe_drop_removed_replicas(ShardEditor& editor) {
-  const RecordList replicas = list_replicas(editor.get_shard());
-  const RecordList removed = filter_records(
-      replicas, [&](const auto& replica) { return editor.get_observations().get_member(replica).peer.is_removed; });
+  RecordList removed;
+  for (const ShardMember& replica : editor.get_config().replicas()) {
+    if (replica.disk_state() == ShardMember::REMOVED)
+      removed.push_back(&get_record(editor.get_shard(), GrantId{replica.grant_id()}));
+  }
   if (removed.empty()) return;
   const ShardQuorum quorum(editor.get_config());
   const MemberSet survivors = quorum.get_replicas() & ~quorum.select_by_disk_state(ShardMember::REMOVED);
@@ -88,10 +93,9 @@ void maybe_unblock_outdated_survivors(ShardEditor& editor) {
   if (auto config = replication::accept_loss(editor.get_config())) editor.set_config(*std::move(config));
 }
 
-// The acceptance ends without effect if the removed servers return first, since they serve and acknowledge writes
-// again.
+// The acceptance ends without effect if the remaining members have every acknowledged write.
 void apply_accepted_loss(ShardEditor& editor) {
-  if (has_loss_to_accept(ShardQuorum(editor.get_config()), editor.get_observations())) {
+  if (needs_loss_acceptance(ShardQuorum(editor.get_config()), editor.get_observations())) {
     std::optional<proto::ShardConfig> config = replication::accept_loss(editor.get_config());
     if (!config) return;  // update_replicas() acquires a replica first.
     FEDPOOL_COVER("pool.loss_accepted");
@@ -129,9 +133,7 @@ void record_disk_states(ShardEditor& editor) {
 void handle_losses(ShardEditor& editor) {
   maybe_drop_removed_replicas(editor);
   maybe_unblock_outdated_survivors(editor);
-  if (editor.get_shard().is_loss_accepted() || FEDPOOL_PLANTED_BUG("pool.removal_accepts_loss")) {
-    apply_accepted_loss(editor);
-  }
+  if (editor.get_shard().is_loss_accepted()) apply_accepted_loss(editor);
 }
 
 }  // namespace fedpool::pool

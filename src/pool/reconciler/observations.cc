@@ -25,14 +25,6 @@ const proto::GrantReport* Observations::find_report(const proto::ServerRef& serv
   return member.is_reachable() && entry != member.grants.end() ? &entry->second : nullptr;
 }
 
-const proto::MemberReport* Observations::find_source_report(const proto::ServerRef& server,
-                                                            uint32_t shard_index) const {
-  const auto view = members.find(get_server_id(server));
-  const bool is_source = view != members.end() && now < view->second.source_end_time &&
-                         view->second.source_shard_indices.contains(shard_index);
-  return is_source ? &view->second.source_report : nullptr;
-}
-
 const Backoff* Observations::find_rejection(const proto::GrantRecord& record) const {
   const auto& rejections = get_member(record).rejections;
   const auto entry = rejections.find(get_grant_id(record));
@@ -47,12 +39,6 @@ uint64_t Observations::estimate_used_bytes(const proto::ShardRecord& shard) cons
   uint64_t used_bytes = 0;
   for (const proto::GrantRecord* replica : list_replicas(shard)) {
     if (const auto* report = find_report(*replica)) used_bytes = std::max(used_bytes, report->used_bytes());
-    if (const proto::MemberReport* source = find_source_report(replica->server(), shard.shard_index())) {
-      for (const proto::GrantReport& entry : source->grants()) {
-        if (entry.grant().grant_id() == replica->grant().grant_id())
-          used_bytes = std::max(used_bytes, entry.used_bytes());
-      }
-    }
   }
   return used_bytes;
 }

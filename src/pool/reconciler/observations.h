@@ -45,9 +45,7 @@ struct MemberView {
   TimePoint gossip_alive_time = TimePoint::min();  // When gossip last called the server alive although it was silent.
   std::map<GrantId, Backoff> rejections;
   TimePoint reclaim_end_time = TimePoint::min();  // Until then, a repair needs the provisional amounts.
-  TimePoint source_end_time = TimePoint::min();   // Until then, the removed server counts as the source of a repair.
-  std::set<uint32_t> source_shard_indices;
-  proto::MemberReport source_report;
+
   // When the server last became responsive again, and how many recent silences were long enough to start moves.
   TimePoint return_time = TimePoint::min();
   uint32_t outage_count = 0;
@@ -59,7 +57,7 @@ struct MemberView {
   [[nodiscard]] uint32_t count_recent_restarts(TimePoint now) const {
     return now < restart_time + 20s ? restart_count : 0;
   }
-  [[nodiscard]] bool is_gone() const { return peer.is_removed || peer.is_replaced; }
+  [[nodiscard]] bool is_gone() const { return peer.is_gone(); }
   [[nodiscard]] bool is_silent() const { return !peer.is_responsive || is_gone(); }
   [[nodiscard]] bool is_reachable() const { return !is_silent() && has_report; }
   [[nodiscard]] bool has_released_grants() const { return has_report && !is_busy && grants.empty(); }
@@ -135,10 +133,6 @@ struct Observations {
   void update_used_bytes(const proto::ShardRecord& shard);
   // Returns what the new replicas of the move in progress have fetched.
   [[nodiscard]] uint64_t count_copied_bytes(const proto::ShardRecord& shard) const;
-  // Returns nullptr unless `server` is removed, and has returned with data that the shard needs.
-  [[nodiscard]] const proto::MemberReport* find_source_report(const proto::ServerRef& server,
-                                                              uint32_t shard_index) const;
-
   // Returns the standbys and destinations, also former ones, that have become silent since
   // ShardProgress::converged_time. Only such a member knows whether it has a copy of a write that a replica lacks.
   [[nodiscard]] RecordList list_unmerged_standbys(const proto::ShardRecord& shard) const;

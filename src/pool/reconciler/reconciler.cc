@@ -63,34 +63,11 @@ void schedule_retries(const ShardEditor& editor) {
   }
 }
 
-// Rejoins the removed servers that have restarted before their return. After a reboot, the disk may be old, so the
-// member must be able to catch up from all others.
-void admit_removed_sources(ShardEditor& editor) {
-  const Observations& observations = editor.get_observations();
-  const auto find_report = [&](const auto& member) {
-    return observations.find_source_report(member.server(), editor.get_index());
-  };
-  if (std::ranges::none_of(editor.get_shard().grants(), find_report)) return;
-  const replication::ShardQuorum quorum(editor.get_config());
-  const replication::MemberSet sources =
-      quorum.select_members([&](const auto& member) { return find_report(member) != nullptr; });
-  const bool has_all_members = (sources | observations.select_usable(quorum)) == quorum.get_all();
-  for (const size_t index : replication::MemberIndices(sources)) {
-    const proto::ShardMember& member = *quorum.get_members()[index];
-    const proto::MemberReport& report = *find_report(member);
-    const auto has_writes_of = std::bind_front(replication::continues_member, std::cref(report.disk_evidence()));
-    if (report.incarnation() == member.incarnation() || (!has_writes_of(member) && !has_all_members)) continue;
-    editor.set_config(replication::rejoin_server(editor.get_config(), report.server(),
-                                                 Incarnation{report.incarnation()}, has_writes_of));
-  }
-}
-
 void reconcile_shard(ShardEditor& editor) {
   prune_grant_records(editor);
   if (editor.get_shard().has_config()) {
     admit_members(editor);
     record_disk_states(editor);
-    admit_removed_sources(editor);
     handle_losses(editor);
     finish_move(editor);
     update_replicas(editor);

@@ -203,7 +203,7 @@ void start_move(ShardEditor& editor) {
   if (!editor.get_observations().are_usable(list_standby_intents(editor.get_shard()))) return;
   const MovePlan plan = plan_move(editor);
   const proto::ShardRecord& shard = editor.get_shard();
-  // After the removal of a majority, a shard can have fewer replicas than copies. Only the target lowers the copies.
+  // After the loss of a majority, a shard can have fewer replicas than copies. Only the target lowers the copies.
   const size_t min_copies = FEDPOOL_PLANTED_BUG("pool.removal_lowers_copies")
                                 ? 0
                                 : std::min(shard.config().copies(), editor.get_state().get_target().copies());
@@ -343,10 +343,7 @@ void update_replicas(ShardEditor& editor) {
   start_move(editor);
   const proto::ShardRecord& shard = editor.get_shard();
   const Observations& observations = editor.get_observations();
-  const auto is_source = [&](const proto::GrantRecord* replica) {
-    return observations.is_usable(*replica) || observations.now < observations.get_member(*replica).source_end_time;
-  };
-  const bool has_source = std::ranges::any_of(list_replicas(shard), is_source) || shard.is_loss_accepted();
+  const bool has_source = observations.count_usable(list_replicas(shard)) > 0 || shard.is_loss_accepted();
   if (!editor.can_demand() || !has_source || !list_replica_intents(shard).empty()) return;
 
   const RecordList replicas = list_final_replicas(shard);

@@ -18,7 +18,7 @@ bool may_have_needed_blocks(const proto::ShardRecord& shard, const Observations&
                             const proto::GrantRecord& record, bool counts_unreadable_blocks = true) {
   const MemberView& member = observations.get_member(record);
   // A namesake that answers does not prove that the disk is gone.
-  if (member.peer.is_removed || (member.is_reachable() && !observations.is_usable(record))) return false;
+  if (member.peer.is_fenced || (member.is_reachable() && !observations.is_usable(record))) return false;
   return std::ranges::any_of(list_replicas(shard), [&](const proto::GrantRecord* replica) {
     const proto::GrantReport* report = observations.find_report(*replica);
     if (report == nullptr) return find_source(shard, record) != nullptr;

@@ -35,21 +35,8 @@ ShardAvailability get_shard_availability(const ShardQuorum& quorum, const Observ
   return needs_confirmation ? kUnconfirmed : kNoQuorum;
 }
 
-bool needs_operator(const ShardQuorum& quorum, const Observations& observations) {
+bool needs_loss_acceptance(const ShardQuorum& quorum, const Observations& observations) {
   return !could_recover(quorum, observations, select_survivors(quorum), ~observations.select_usable(quorum));
-}
-
-bool has_removed_sources(const ShardQuorum& quorum, const Observations& observations) {
-  const MemberSet sources = quorum.select_members([&](const proto::ShardMember& member) {
-    const proto::MemberReport* report =
-        observations.find_source_report(member.server(), quorum.get_config().shard_index());
-    return report != nullptr && report->incarnation() == member.incarnation();
-  });
-  return sources.any() && quorum.is_sync_quorum(sources | observations.select_current(quorum));
-}
-
-bool has_loss_to_accept(const ShardQuorum& quorum, const Observations& observations) {
-  return needs_operator(quorum, observations) && !has_removed_sources(quorum, observations);
 }
 
 }  // namespace fedpool::pool

@@ -40,7 +40,7 @@ bool may_be_clone(const MemberView& view, const proto::ShardMember& member) {
 bool has_excluded_original(const ShardEditor& editor, const proto::ShardMember& peer,
                            const proto::ShardMember& member) {
   const MemberView& view = get_member_view(editor, peer);
-  if (!view.is_reachable()) return view.peer.is_removed || view.peer.is_disk_lost;
+  if (!view.is_reachable()) return view.peer.is_fenced || view.peer.is_disk_lost;
   const proto::GrantReport* report = editor.get_observations().find_report(peer.server(), GrantId{peer.grant_id()});
   if (report == nullptr || may_be_clone(view, peer)) return true;
   return replication::is_suspended(member) && report->config_number() >= member.joined_number();

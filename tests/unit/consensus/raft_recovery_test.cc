@@ -9,7 +9,7 @@ namespace {
 class RaftRecoveryTest : public testing::Test, protected PeerView {
  protected:
   [[nodiscard]] bool is_responsive(ServerId /*server_id*/) const override { return true; }
-  [[nodiscard]] bool is_removed(ServerId /*server_id*/) const override { return false; }
+  [[nodiscard]] bool is_lost(ServerId /*server_id*/) const override { return false; }
 
   void add_report(uint64_t sender_id, LogPosition position, bool is_recovering) {
     proto::RaftMessage message;

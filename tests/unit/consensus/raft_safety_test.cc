@@ -116,7 +116,7 @@ class RandomizedGroup final : private PeerView {
   [[nodiscard]] bool is_responsive(ServerId server_id) const override {
     return (suspected_mask_ >> to_number(server_id) & 1) == 0;
   }
-  [[nodiscard]] bool is_removed(ServerId /*server_id*/) const override { return false; }
+  [[nodiscard]] bool is_lost(ServerId /*server_id*/) const override { return false; }
 
   Process& draw_process() { return *std::next(processes_.begin(), random_.draw_below(processes_.size())); }
 

@@ -1,4 +1,4 @@
-#include "pool/manager/recovery.h"
+#include "pool/recovery/pool_rebuild.h"
 #include "simulation/runtime/status_matchers.h"
 
 namespace fedpool::pool {

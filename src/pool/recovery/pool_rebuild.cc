@@ -1,5 +1,6 @@
-#include "pool/manager/recovery.h"
+#include "pool/recovery/pool_rebuild.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "base/test_hooks.h"
 #include "consensus/replica_search.h"
 #include "pool/manager/layout_collection.h"
+#include "pool/reconciler/reconciler.h"
 #include "pool/state/shard_plan.h"
 #include "pool/state/shard_queries.h"
 #include "pool/state/volume_allocation.h"
@@ -76,35 +78,18 @@ proto::ShardPlan plan_collected_shards(const ReplicatedState& state, const proto
   return plan_shards(collected.target().capacity_bytes(), shard_count, std::move(min_bytes));
 }
 
-using ServerField = google::protobuf::RepeatedPtrField<proto::ServerRef>;
-
-int64_t count_removed(const ServerContext& server, const ServerField& voters) {
-  return std::ranges::count_if(
-      voters, [&](const proto::ServerRef& voter) { return server.membership.is_removed(get_server_id(voter)); });
-}
-
-bool is_quorum_lost(const ServerContext& server, const ServerField& voters) {
-  return !voters.empty() && 2 * count_removed(server, voters) >= voters.size();
-}
-
-bool are_all_removed(const ServerContext& server, const ServerField& voters) {
-  return !voters.empty() && count_removed(server, voters) == voters.size();
-}
-
 // The manager would place a shard without a config anew, and its blocks would read as zeros. A replica on a removed
 // server makes it report the loss instead.
 void add_lost_shards(const ServerContext& server, CollectedLayout& collected) {
   proto::ShardMember replica;
-  if (collected.removed_servers.empty()) {
-    replica.mutable_server()->set_server_id(to_number(server.runtime.get_random().draw_id<ServerId>()));
-    replica.mutable_server()->set_name("unknown");
-    replica.mutable_server()->set_rack("unknown");
-  } else {
-    *replica.mutable_server() = collected.removed_servers.front();
+  replica.mutable_server()->set_server_id(to_number(server.runtime.get_random().draw_id<ServerId>()));
+  replica.mutable_server()->set_name("unknown");
+  replica.mutable_server()->set_rack("unknown");
+  for (const proto::ServerRef& silent : collected.silent_servers) {
+    if (server.membership.is_fenced(get_server_id(silent))) *replica.mutable_server() = silent;
   }
   replica.set_disk_state(proto::ShardMember::REMOVED);
   auto& shards = *collected.layout.mutable_shards();
-  for (const proto::ShardConfig& config : shards) collected.unlocated_shards.erase(config.shard_index());
   for (const uint32_t shard_index : collected.unlocated_shards) {
     replica.set_grant_id(to_number(server.runtime.get_random().draw_id<GrantId>()));
     shards.Add(replication::make_initial_config(PoolId{collected.layout.pool_id()}, shard_index, {replica}, {}));
@@ -133,70 +118,52 @@ void add_volume_changes(const ReplicatedState& state, const proto::PoolLayout& c
   replication::expand_volumes(*command.mutable_volumes());
 }
 
-// Returns the number of racks in which removed servers may have stored writes under a config that a member with
-// `removals` has missed. A server of unknown rack counts as one.
-size_t count_removed_racks(const ServerContext& server, const CollectedLayout& collected,
-                           const proto::RecentRemovals& removals) {
-  std::set<std::string> racks;
-  for (const proto::ServerRef& removed : collected.removed_servers) racks.insert(removed.rack());
-  // The member may not know the latest removals yet.
-  std::vector<proto::ServerRef> servers = server.membership.list_removals_after(removals.removal_count());
-  servers.insert(servers.end(), removals.servers().begin(), removals.servers().end());
-  std::set<ServerId> unlocated_ids;
-  for (const proto::ServerRef& removed : servers) {
-    if (removed.rack().empty()) {
-      unlocated_ids.insert(get_server_id(removed));
-    } else {
-      racks.insert(removed.rack());
-    }
+proto::ShardConfig record_lost_members(proto::ShardConfig config, const std::set<ServerId>& lost_ids) {
+  const replication::ShardQuorum quorum(config);
+  for (const proto::ShardMember* member : quorum.get_members()) {
+    if (member->disk_state() == proto::ShardMember::REMOVED || !lost_ids.contains(get_server_id(member->server())))
+      continue;
+    config =
+        replication::record_disk_state(std::move(config), GrantId{member->grant_id()}, proto::ShardMember::REMOVED);
   }
-  for (const proto::ServerRef& removed : collected.removed_servers) unlocated_ids.erase(get_server_id(removed));
-  return racks.size() + unlocated_ids.size();
+  return config;
 }
 
-// Removed servers that were a majority of the voters and of a shard may have changed its config unseen. If they also
-// span a write quorum, writes may exist only on them, and the shard must report that instead of serving earlier data.
-void mark_outdated_configs(const ServerContext& server, uint32_t min_target_copies, CollectedLayout& collected) {
-  for (proto::ShardConfig& config : *collected.layout.mutable_shards()) {
-    const replication::ShardQuorum quorum(config);
-    const replication::MemberSet removed = quorum.select_members(
-        [&](const proto::ShardMember& member) { return server.membership.is_removed(get_server_id(member.server())); });
-    if (!quorum.is_sync_quorum(removed)) continue;
-    const auto excludes_lost_writes = [&](const proto::ShardMember& member) {
-      const ServerId server_id = get_server_id(member.server());
-      const auto report = collected.reports.find(server_id);
-      const bool is_witness =
-          report != collected.reports.end() && collected.stored_shards.contains({server_id, config.shard_index()});
-      return count_removed_racks(server, collected,
-                                 is_witness ? report->second.recent_removals() : proto::RecentRemovals()) <
-             std::min(config.copies(), min_target_copies);
-    };
-    if (quorum.select_members(excludes_lost_writes).any()) continue;
-    config.set_has_dropped_member(true);
-    config.clear_full_history_number();
+// A server that has fallen silent since the plan may be the only one that has a shard's latest config.
+Task<Result<CollectedLayout>> collect_complete_layout(const ServerContext& server, const ReplicatedState& state,
+                                                      const proto::PoolRecovery& recovery) {
+  const PoolId pool_id{recovery.pool_id()};
+  CollectedLayout collected = co_await collect_pool_layout(server, pool_id, state, recovery.holders());
+  for (const proto::ServerRef& silent : collected.silent_servers) {
+    if (!server.membership.is_removed(get_server_id(silent))) {
+      co_return absl::UnavailableError(
+          fmt::format("{} may hold a part of the pool, and does not answer", silent.name()));
+    }
   }
+  // The pool's next registration then fails, and its deletion runs again.
+  if (collected.is_pool_deleted) FEDPOOL_CO_RETURN_IF_ERROR(co_await server.directory.unregister_pool(pool_id));
+  add_lost_shards(server, collected);
+  co_return collected;
 }
 
 }  // namespace
 
-void account_for_lost_configs(const ServerContext& server, const ReplicatedState& state,
-                              const Result<proto::PoolRef>& registered, CollectedLayout& collected) {
+Task<CollectedLayout> collect_pool_layout(const ServerContext& server, PoolId pool_id, const ReplicatedState& state,
+                                          const google::protobuf::RepeatedPtrField<proto::ServerRef>& holders) {
+  proto::PoolLayout layout = state.get_pool_id() == pool_id ? make_trusted_layout(state) : proto::PoolLayout();
+  layout.set_pool_id(to_number(pool_id));
+  proto::PoolRoster roster;
+  *roster.mutable_members() = holders;
+  CollectedLayout collected =
+      co_await collect_layout_and_reports(server, std::move(layout), std::move(roster), rpc::kCallTimeout);
   std::set<uint32_t> collected_indices;
   for (const proto::ShardConfig& config : collected.layout.shards()) collected_indices.insert(config.shard_index());
   for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (shard.has_config() && !collected_indices.contains(shard.shard_index())) {
+    if (shard.has_config() && collected_indices.insert(shard.shard_index()).second)
       *collected.layout.add_shards() = shard.config();
-    }
   }
-  uint32_t copies = collected.layout.target().copies();
-  if (registered.ok() && registered->has_target()) {
-    // `state` then has every config that was committed under the registered target, unless that still applies.
-    const bool is_outdated =
-        registered->state_revision() != 0 && registered->state_revision() < state.get_snapshot().revision();
-    copies = std::min(copies, (is_outdated ? state.get_target() : registered->target()).copies());
-  }
-  mark_outdated_configs(server, copies, collected);
-  add_lost_shards(server, collected);
+  for (const uint32_t shard_index : collected_indices) collected.unlocated_shards.erase(shard_index);
+  co_return collected;
 }
 
 proto::PoolLayout make_trusted_layout(const ReplicatedState& state) {
@@ -240,57 +207,83 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   }
   add_event(command, "group_rebuilt",
             "rebuilt the pool's group, and merged the layout that the members store; changes that only "
-            "removed servers stored are lost, so check the volumes, their sizes, the credentials and the target");
+            "lost servers stored are lost, so check the volumes, their sizes, the credentials and the target");
   return command;
 }
 
-Task<> maybe_recreate_group(const ServerContext& server, proto::LayoutPart part, Result<proto::PoolRef> registered) {
-  // A roster may be a minute old, and name only former voters that still run.
-  const ServerField voters = registered.ok() ? registered->voters() : part.roster().voters();
-  if (!part.has_catalog() || count_removed(server, voters) == 0) co_return;
-  const PoolId pool_id{part.catalog().pool_id()};
-  if (registered.ok()) {
-    if (!is_quorum_lost(server, registered->voters())) co_return;
-    // The entry may lag behind the roster. Its other servers must then confirm that they are no voters.
-    part.mutable_roster()->mutable_members()->MergeFrom(registered->voters());
-  } else if (!absl::IsFailedPrecondition(registered.status())) {
-    co_return;
-  }
-  CollectedLayout collected = co_await collect_layout(server, part.catalog(), part.roster(), rpc::kCallTimeout);
-  const auto is_founder = [&] {
-    return collected.silent_servers.empty() && !collected.has_voter && !collected.members.empty() &&
-           (registered.ok() || is_quorum_lost(server, collected.layout.voters())) &&
-           *collected.members.begin() == get_server_id(server.get_local_server());
-  };
-  if (!is_founder()) co_return;
-  const auto handle_silence = [&](const std::set<std::string>& names) {
-    if (names.empty()) return;
-    log_warning("pool {}: a silent server may hold its group or a replica; restart or remove {}", part.catalog().name(),
-                fmt::join(names, ", "));
-  };
-  // The members and the directory may all have missed a move of the group, or of a shard.
-  consensus::ReplicaQuery query{
-      .group_id = get_group_id(pool_id),
-      .local_address = server.get_local_server().address(),
-      .published_voters = {collected.layout.voters().begin(), collected.layout.voters().end()},
-      .handle_silence = handle_silence};
-  if (!(co_await consensus::find_newer_replicas(server.runtime, server.endpoint, server.membership, std::move(query)))
-           .empty())
-    co_return;
-  collected =
-      co_await collect_complete_layout(server, part.catalog(), part.roster(), rpc::kCallTimeout, handle_silence);
-  if (collected.is_pool_deleted) co_return (co_await server.directory.unregister_pool(pool_id)).IgnoreError();
-  if (!is_founder()) co_return;
-  FEDPOOL_COVER("pool.recreate_group");
+Task<Status> recreate_group(const ServerContext& server, proto::RecoverPoolRequest request) {
+  FEDPOOL_CO_RETURN_IF_ERROR(server.membership.check_fenced(membership::to_server_ids(request.lost_server_ids())));
+  const PoolId pool_id{request.pool_id()};
+  // A directory that was created anew does not know the pool yet.
+  const Result<proto::PoolRef> registered =
+      co_await server.directory.find_pool_by_id(pool_id, /*was_registered=*/false, {});
+  if (!absl::IsFailedPrecondition(registered.status())) FEDPOOL_CO_RETURN_IF_ERROR(registered.status());
+  // The group may have moved while the plan was collected.
+  consensus::ReplicaQuery query{.group_id = get_group_id(pool_id),
+                                .local_address = server.get_local_server().address(),
+                                .skipped_ids = membership::to_server_ids(request.skipped_server_ids()),
+                                .handle_silence = [](const std::set<std::string>& /*names*/) {}};
+  const std::vector<proto::ServerRef> replicas =
+      co_await consensus::find_newer_replicas(server.runtime, server.endpoint, server.membership, std::move(query));
   ReplicatedState state;
-  account_for_lost_configs(server, state, registered, collected);
-  Status status = state.apply_command(make_recovery_command(state, collected.layout, collected.reports));
-  if (status.ok()) {
-    status = co_await server.group_host.create_group(
-        get_group_id(pool_id), consensus::GroupKind::kPool, state.get_snapshot().SerializeAsString(),
-        {server.get_local_server()}, {.first_position = collected.term + kSkippedTermCount});
+  const Result<CollectedLayout> collected = co_await collect_complete_layout(server, state, request.recovery());
+  FEDPOOL_CO_RETURN_IF_ERROR(collected.status());
+  if (!replicas.empty() || collected->has_voter || collected->is_pool_deleted || collected->members.empty() ||
+      *collected->members.begin() != get_server_id(server.get_local_server())) {
+    co_return absl::FailedPreconditionError("the pool has a voter, is deleted, or has another founder");
   }
-  log_warning("pool {}: every voter is removed; creating a new group: {}", collected.layout.name(), status.ToString());
+  FEDPOOL_COVER("pool.recreate_group");
+  FEDPOOL_CO_RETURN_IF_ERROR(state.apply_command(make_recovery_command(state, collected->layout, collected->reports)));
+  log_warning("pool {}: every voter is lost; creating a new group", collected->layout.name());
+  co_return co_await server.group_host.create_group(
+      get_group_id(pool_id), consensus::GroupKind::kPool, state.get_snapshot().SerializeAsString(),
+      {server.get_local_server()}, {.first_position = collected->term + kSkippedTermCount});
+}
+
+Task<Status> merge_member_layouts(ManagerContext& context, proto::PoolRecovery recovery) {
+  if (!recovery.has_group()) co_return absl::FailedPreconditionError("the plan does not list the pool's group");
+  if (std::exchange(context.is_merging_layouts, true)) co_return absl::UnavailableError("another merge is in progress");
+  const absl::Cleanup finish_merge = [&context] { context.is_merging_layouts = false; };
+  const ReplicatedState& state = context.state;
+  const Result<CollectedLayout> collected = co_await collect_complete_layout(context.server, state, recovery);
+  FEDPOOL_CO_RETURN_IF_ERROR(collected.status());
+  FEDPOOL_COVER("pool.recover_state");
+  proto::PoolCommand command = make_recovery_command(state, collected->layout, collected->reports);
+  google::protobuf::RepeatedPtrField<proto::ShardRecord> shards;
+  shards.Swap(command.mutable_shards());
+  // The shards may need several commands. The catalog is in the first, because after that one a successor prefers the
+  // group's catalog to those of the members. The last ends the recovery.
+  do {
+    const uint64_t max_bytes = context.group.get_max_command_bytes() / 2;
+    for (uint64_t byte_count = command.ByteSizeLong(); !shards.empty() && byte_count < max_bytes; shards.RemoveLast()) {
+      byte_count += (*command.add_shards() = *shards.rbegin()).ByteSizeLong();
+    }
+    if (shards.empty()) {
+      if (!command.has_header()) *command.mutable_header() = state.get_header();
+      command.mutable_header()->set_rebuild_count(context.group.get_rebuild_count());
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await context.log.commit_command([&] { return std::exchange(command, {}); }));
+  } while (!shards.empty());
+  co_return absl::OkStatus();
+}
+
+Task<Status> commit_lost_members(ManagerContext& context, proto::PoolRecovery recovery, std::set<ServerId> lost_ids) {
+  auto& remaining = *recovery.mutable_shards();
+  const auto make_command = [&] {
+    proto::PoolCommand command;
+    const auto& shards = context.state.get_shards();
+    for (; !remaining.empty() && command.shards_size() < get_max_shards_per_command(context.observations);
+         remaining.RemoveLast()) {
+      const uint32_t index = remaining.rbegin()->shard_index();
+      if (std::cmp_greater_equal(index, shards.size()) || !shards[index].has_config()) continue;
+      proto::ShardRecord& shard = *command.add_shards() = shards[index];
+      *shard.mutable_config() = record_lost_members(shard.config(), lost_ids);
+      shard.set_is_loss_accepted(true);
+    }
+    return command;
+  };
+  while (!remaining.empty()) FEDPOOL_CO_RETURN_IF_ERROR(co_await context.log.commit_command(make_command));
+  co_return absl::OkStatus();
 }
 
 Task<bool> restore_tombstone(const ServerContext& server, proto::LayoutPart part) {
@@ -299,22 +292,6 @@ Task<bool> restore_tombstone(const ServerContext& server, proto::LayoutPart part
   const CollectedLayout collected = co_await collect_layout(server, part.catalog(), part.roster(), rpc::kCallTimeout);
   if (!collected.is_pool_deleted) co_return false;
   co_return (co_await server.directory.unregister_pool(PoolId{part.catalog().pool_id()})).ok();
-}
-
-ResponseTask<proto::DeleteVoterlessPoolRequest> delete_voterless_pool(const ServerContext& server,
-                                                                      proto::DeleteVoterlessPoolRequest request) {
-  const std::string& pool_name = request.name();
-  if (!request.is_forced()) {
-    co_return absl::FailedPreconditionError("deleting pool " + pool_name + " without its manager needs --force");
-  }
-  const Result<proto::PoolRef> pool = co_await server.directory.find_pool(pool_name);
-  FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
-  if (pool->pool_id() != request.expected_pool_id()) co_return absl::NotFoundError("pool " + pool_name + " is deleted");
-  if (!are_all_removed(server, pool->voters())) {
-    co_return absl::FailedPreconditionError("pool " + pool_name + " has a voter that is not removed");
-  }
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await server.directory.unregister_pool(PoolId{pool->pool_id()}));
-  co_return proto::DeleteVoterlessPoolRequest::Response();
 }
 
 }  // namespace fedpool::pool

@@ -1,0 +1,321 @@
+#include "pool/recovery/recovery_plan.h"
+
+#include <fmt/format.h>
+
+#include "base/checksum.h"
+#include "base/server_ref.h"
+#include "base/test_hooks.h"
+#include "consensus/raft_config.h"
+#include "pool/manager/shard_inspection.h"
+#include "pool/reconciler/shard_availability.h"
+#include "replication/write_history.h"
+
+namespace fedpool::pool {
+namespace {
+
+using proto::GroupRecovery;
+using proto::ShardMember;
+using replication::MemberSet;
+using replication::ShardQuorum;
+using ServerList = std::vector<proto::ServerRef>;
+using ServerMap = std::map<ServerId, proto::ServerRef>;
+
+// Returns the voters of the newest log.
+ServerList list_config_voters(const GroupInspection& group) {
+  return group.replicas.empty() ? ServerList() : consensus::list_voters(group.replicas.front().second.config());
+}
+
+bool has_damaged_blocks(const ShardQuorum& quorum, const Observations& observations) {
+  return quorum
+      .select_members([&](const ShardMember& member) {
+        const proto::GrantReport* report = observations.find_report(member.server(), GrantId{member.grant_id()});
+        return report != nullptr && (report->corrupt_block_count() > 0 || report->has_hidden_range());
+      })
+      .any();
+}
+
+// Plans the recovery of the directory, or of one pool.
+class Planner {
+ public:
+  explicit Planner(const ClusterInspection& cluster) : cluster_(cluster) {}
+
+  std::optional<GroupRecovery> plan_directory() {
+    if (!needs_rebuild(cluster_.directory)) return std::nullopt;
+    return plan_group(cluster_.directory, {});
+  }
+
+  std::optional<proto::PoolRecovery> plan_pool(const PoolInspection& pool) {
+    const proto::InspectPoolRequest::Response& state =
+        pool.state ? *pool.state : proto::InspectPoolRequest::Response::default_instance();
+    // The holders of a deleted pool drop it when they next reach the directory.
+    if (state.is_intact() || (state.is_deleted() && pool.entry.voters().empty())) return std::nullopt;
+    proto::PoolRecovery recovery;
+    if (!pool.state && !pool.holders.empty()) {
+      awaited_names_.insert(pool.holders.front().name());
+      return recovery;
+    }
+    for (const proto::MemberReport& report : state.reports()) reports_[get_server_id(report.server())] = report;
+    GroupInspection group = pool.group;
+    if (group.published_voters.empty())
+      group.published_voters.assign(state.layout().voters().begin(), state.layout().voters().end());
+    if (needs_rebuild(group) || state.needs_layout_merge()) {
+      *recovery.mutable_group() = plan_group(group, {state.layout().voters().begin(), state.layout().voters().end()});
+      if (!needs_rebuild(group)) recovery.mutable_group()->set_action(GroupRecovery::MERGE_LAYOUT);
+      if (group.replicas.empty() && (state.layout().revision() == 0 || state.is_deleted())) {
+        recovery.mutable_group()->set_action(GroupRecovery::UNREGISTER);
+      }
+    }
+    for (const proto::ShardConfig& config : state.layout().shards()) {
+      const bool is_accepted = std::ranges::count(state.accepted_shard_indices(), config.shard_index()) > 0;
+      plan_shard(config, is_accepted, recovery);
+    }
+    if (recovery.has_group()) plan_lost_state(pool, state, recovery);
+    if (!recovery.has_group() && recovery.shards().empty()) return std::nullopt;
+    // The shards need a manager, and so an election that silent voters may prevent.
+    if (!recovery.has_group() && (group.replicas.empty() || !group.replicas.front().second.is_leader())) {
+      for (const proto::ServerRef& voter : group.replicas.empty() ? group.published_voters : list_config_voters(group))
+        await_unless_settled(voter);
+    }
+    describe_pool(pool, state.layout(), recovery);
+    return recovery;
+  }
+
+  // The servers that the recovery gives up.
+  [[nodiscard]] const ServerMap& get_lost_servers() const { return lost_servers_; }
+  // The silent servers that may hold a part of the subject, and are not lost.
+  [[nodiscard]] const std::set<std::string>& get_awaited_names() const { return awaited_names_; }
+
+ private:
+  [[nodiscard]] bool is_lost(ServerId server_id) const {
+    return cluster_.removed_ids.contains(server_id) && !cluster_.answered_servers.contains(server_id) &&
+           !reports_.contains(server_id);
+  }
+
+  // A new disk answers for the former identities of its server, which an outdated list may name.
+  void await_unless_settled(const proto::ServerRef& server) {
+    const auto is_successor = [&](const auto& entry) { return has_replaced_disk(entry.second, server); };
+    if (!cluster_.answered_servers.contains(get_server_id(server)) && !is_lost(get_server_id(server)) &&
+        std::ranges::none_of(cluster_.answered_servers, is_successor)) {
+      awaited_names_.insert(server.name());
+    }
+  }
+
+  // Whether lost servers keep the group from electing a leader.
+  [[nodiscard]] bool needs_rebuild(const GroupInspection& group) const {
+    const auto count_lost = [&](const ServerList& voters) -> size_t {
+      return std::ranges::count_if(voters, [&](const auto& voter) { return is_lost(get_server_id(voter)); });
+    };
+    if (group.replicas.empty()) return count_lost(group.published_voters) > 0;
+    const proto::GroupReplicaState& newest = group.replicas.front().second;
+    if (newest.is_leader()) return false;
+    // A rebooted voter needs the reports of further voters than an election does.
+    const bool is_recovering =
+        std::ranges::any_of(group.replicas, [](const auto& entry) { return entry.second.is_recovering(); });
+    return !consensus::includes_majority(newest.config(), [&](ServerId server_id) { return !is_lost(server_id); }) ||
+           (is_recovering && count_lost(list_config_voters(group)) > 0) ||
+           2 * count_lost(group.published_voters) > group.published_voters.size();
+  }
+
+  GroupRecovery plan_group(const GroupInspection& group, ServerList other_voters) {
+    GroupRecovery recovery;
+    recovery.set_group_id(group.group_id);
+    recovery.set_action(group.replicas.empty() ? GroupRecovery::RECREATE : GroupRecovery::REBUILD);
+    for (const proto::ServerRef& voter : list_config_voters(group)) {
+      if (const auto answered = cluster_.answered_servers.find(get_server_id(voter));
+          answered != cluster_.answered_servers.end()) {
+        *recovery.add_remaining_voters() = answered->second;
+      } else if (!is_lost(get_server_id(voter))) {
+        awaited_names_.insert(voter.name());
+      }
+      other_voters.push_back(voter);
+    }
+    std::ranges::copy(group.published_voters, std::back_inserter(other_voters));
+    for (const proto::ServerRef& voter : other_voters) {
+      await_unless_settled(voter);
+      if (is_lost(get_server_id(voter)) && lost_servers_.emplace(get_server_id(voter), voter).second)
+        *recovery.add_lost_voters() = voter;
+    }
+    return recovery;
+  }
+
+  void plan_shard(const proto::ShardConfig& config, bool is_accepted, proto::PoolRecovery& recovery) {
+    const ShardQuorum quorum(config);
+    add_member_views(observations_, quorum, reports_);
+    const MemberSet removed = quorum.select_by_disk_state(ShardMember::REMOVED);
+    const MemberSet lost = ~removed & quorum.select_members([&](const ShardMember& member) {
+      return is_lost(get_server_id(member.server()));
+    });
+    const bool is_readable = get_shard_availability(quorum, observations_) <= ShardAvailability::kReadOnly;
+    // The repair of a damaged block waits for every member that may have an intact copy.
+    const bool awaits_lost_members = lost.any() && (!is_readable || has_damaged_blocks(quorum, observations_));
+    if (!awaits_lost_members && (is_accepted || !needs_loss_acceptance(quorum, observations_))) return;
+
+    proto::ShardRecovery& shard = *recovery.add_shards();
+    shard.set_shard_index(config.shard_index());
+    shard.set_converged_number(config.converged_number());
+    const MemberSet old_disks = quorum.select_by_disk_state(ShardMember::OLD);
+    shard.set_may_lack_writes(replication::WriteHistory(quorum).may_be_only_holders(lost | removed | old_disks));
+    has_lost_shard_majority_ |= replication::WriteHistory(quorum).may_be_majority(lost | removed);
+    for (size_t index = 0; index < quorum.get_members().size(); ++index) {
+      const proto::ServerRef& server = quorum.get_members()[index]->server();
+      *((lost | removed)[index] ? shard.add_lost_members() : shard.add_remaining_members()) = server;
+      if (lost[index]) lost_servers_.emplace(get_server_id(server), server);
+      if (!(lost | removed)[index] && !reports_.contains(get_server_id(server))) awaited_names_.insert(server.name());
+    }
+  }
+
+  // The group may have lost commits, of which any server that the pool names may be the last witness.
+  void plan_lost_state(const PoolInspection& pool, const proto::InspectPoolRequest::Response& state,
+                       proto::PoolRecovery& recovery) {
+    for (const uint32_t shard_index : state.unlocated_shard_indices()) {
+      proto::ShardRecovery& shard = *recovery.add_shards();
+      shard.set_shard_index(shard_index);
+      shard.set_may_lack_writes(true);
+    }
+    for (const proto::ServerRef& server : state.silent_servers()) {
+      if (!is_lost(get_server_id(server))) awaited_names_.insert(server.name());
+    }
+    // Lost servers that were a majority of the group and of a shard may have moved that shard to any server, unseen by
+    // all that answer. In fewer racks than copies, they must not cost an acknowledged write.
+    std::set<std::string> lost_racks;
+    for (const auto& [server_id, server] : lost_servers_) lost_racks.insert(server.rack());
+    const bool may_have_moved = (has_lost_shard_majority_ || !state.unlocated_shard_indices().empty()) &&
+                                lost_racks.size() < state.layout().target().copies() &&
+                                !FEDPOOL_PLANTED_BUG("recovery.ignore_unnamed_holders");
+    const bool are_members_unknown =
+        recovery.group().action() == GroupRecovery::UNREGISTER && pool.entry.members().empty();
+    for (const proto::ServerRef& server : cluster_.silent_servers) {
+      if (may_have_moved || are_members_unknown || std::ranges::count(pool.entry.members(), server.name()) > 0)
+        await_unless_settled(server);
+    }
+  }
+
+  static void describe_pool(const PoolInspection& pool, const proto::PoolLayout& layout,
+                            proto::PoolRecovery& recovery) {
+    recovery.set_pool_id(pool.entry.pool_id());
+    recovery.set_name(pool.entry.name());
+    recovery.mutable_holders()->Assign(pool.holders.begin(), pool.holders.end());
+    if (recovery.group().action() == GroupRecovery::UNREGISTER) return;
+    *recovery.mutable_target() = layout.target();
+    for (const proto::VolumeLayout& volume : layout.volumes()) {
+      proto::VolumeStatus& entry = *recovery.add_volumes();
+      entry.set_name(volume.name());
+      entry.set_size_bytes(volume.size_bytes());
+      entry.set_volume_id(volume.volume_id());
+    }
+    for (const proto::PoolCredential& credential : layout.credentials())
+      recovery.add_credential_identities(credential.identity());
+  }
+
+  const ClusterInspection& cluster_;
+  std::map<ServerId, proto::MemberReport> reports_;
+  Observations observations_;
+  ServerMap lost_servers_;
+  std::set<std::string> awaited_names_;
+  bool has_lost_shard_majority_ = false;
+};
+
+// Omits what changes by itself while the operator reads the plan, such as the destinations of repairs.
+uint64_t compute_plan_id(const proto::RecoveryPlan& plan) {
+  std::string contents;
+  for (const proto::PoolRecovery& pool : plan.pools()) {
+    contents += pool.target().SerializeAsString();
+    for (const proto::VolumeStatus& volume : pool.volumes()) contents += volume.SerializeAsString();
+    contents += fmt::to_string(fmt::join(pool.credential_identities(), " "));
+    for (const proto::ShardRecovery& shard : pool.shards())
+      contents += fmt::format(" {} {}", shard.converged_number(), shard.may_lack_writes());
+  }
+  const std::string scope = reduce_to_scope(plan).SerializeAsString();
+  return std::max<uint64_t>(1, uint64_t{compute_crc32c(to_bytes(scope))} << 32 | compute_crc32c(to_bytes(contents)));
+}
+
+bool is_pool_covered(const proto::PoolRecovery& pool, const proto::PoolRecovery& confirmed) {
+  const auto is_unregistered = [](const proto::PoolRecovery& recovery) {
+    return recovery.group().action() == GroupRecovery::UNREGISTER;
+  };
+  return (!pool.has_group() || confirmed.has_group()) && is_unregistered(pool) == is_unregistered(confirmed) &&
+         std::ranges::all_of(pool.shards(), [&](const proto::ShardRecovery& shard) {
+           return std::ranges::count(confirmed.shards(), shard.shard_index(), &proto::ShardRecovery::shard_index) > 0;
+         });
+}
+
+}  // namespace
+
+std::vector<proto::ServerRef> list_named_servers(const ClusterInspection& cluster) {
+  ServerList servers;
+  const auto add_servers = [&](const auto& more_servers) {
+    servers.insert(servers.end(), more_servers.begin(), more_servers.end());
+  };
+  add_servers(cluster.silent_servers);
+  add_servers(cluster.directory.published_voters);
+  add_servers(list_config_voters(cluster.directory));
+  for (const auto& [pool_id, pool] : cluster.pools) {
+    add_servers(pool.group.published_voters);
+    add_servers(list_config_voters(pool.group));
+    if (!pool.state) continue;
+    add_servers(pool.state->silent_servers());
+    add_servers(pool.state->layout().voters());
+    // A removed server is in no listing, but may hold a replica of a group.
+    for (const proto::MemberReport& report : pool.state->reports()) servers.push_back(report.server());
+  }
+  return servers;
+}
+
+proto::RecoveryPlan plan_recovery(const ClusterInspection& cluster) {
+  proto::RecoveryPlan plan;
+  ServerMap lost_servers;
+  // Returns false if silent servers block the subject of `planner`.
+  const auto admit_subject = [&](const Planner& planner, const std::string& pool_name) {
+    const std::set<std::string>& names = planner.get_awaited_names();
+    if (names.empty()) {
+      lost_servers.insert(planner.get_lost_servers().begin(), planner.get_lost_servers().end());
+      return true;
+    }
+    proto::BlockedRecovery& blocked = *plan.add_blocked();
+    blocked.set_pool_name(pool_name);
+    blocked.mutable_server_names()->Assign(names.begin(), names.end());
+    return false;
+  };
+  Planner directory_planner(cluster);
+  std::optional<GroupRecovery> directory = directory_planner.plan_directory();
+  if (directory && admit_subject(directory_planner, "")) *plan.mutable_directory() = *std::move(directory);
+  for (const auto& [pool_id, pool] : cluster.pools) {
+    Planner planner(cluster);
+    std::optional<proto::PoolRecovery> recovery = planner.plan_pool(pool);
+    if (recovery && admit_subject(planner, pool.entry.name())) *plan.add_pools() = *std::move(recovery);
+  }
+  for (const auto& [server_id, server] : lost_servers) *plan.add_lost_servers() = server;
+  for (const proto::ServerRef& server : cluster.silent_servers) {
+    if (!cluster.removed_ids.contains(get_server_id(server))) *plan.add_silent_servers() = server;
+  }
+  if (plan.has_directory() || !plan.pools().empty()) plan.set_plan_id(compute_plan_id(plan));
+  return plan;
+}
+
+bool is_plan_covered(const proto::RecoveryPlan& plan, const proto::RecoveryPlan& confirmed) {
+  if (FEDPOOL_PLANTED_BUG("recovery.plan_covers_later_losses")) return true;
+  return (!plan.has_directory() || confirmed.has_directory()) &&
+         std::ranges::includes(confirmed.lost_servers(), plan.lost_servers(), {}, &proto::ServerRef::server_id,
+                               &proto::ServerRef::server_id) &&
+         std::ranges::all_of(plan.pools(), [&](const proto::PoolRecovery& pool) {
+           const auto listed = std::ranges::find(confirmed.pools(), pool.pool_id(), &proto::PoolRecovery::pool_id);
+           return listed != confirmed.pools().end() && is_pool_covered(pool, *listed);
+         });
+}
+
+proto::RecoveryPlan reduce_to_scope(const proto::RecoveryPlan& plan) {
+  proto::RecoveryPlan scope;
+  scope.set_plan_id(plan.plan_id());
+  for (const proto::ServerRef& server : plan.lost_servers())
+    scope.add_lost_servers()->set_server_id(server.server_id());
+  if (plan.has_directory()) scope.mutable_directory()->set_group_id(plan.directory().group_id());
+  for (const proto::PoolRecovery& pool : plan.pools()) {
+    proto::PoolRecovery& entry = *scope.add_pools();
+    entry.set_pool_id(pool.pool_id());
+    if (pool.has_group()) entry.mutable_group()->set_action(pool.group().action());
+    for (const proto::ShardRecovery& shard : pool.shards()) entry.add_shards()->set_shard_index(shard.shard_index());
+  }
+  return scope;
+}
+
+}  // namespace fedpool::pool

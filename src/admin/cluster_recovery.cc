@@ -5,13 +5,13 @@
 #include "base/log.h"
 #include "base/name_list.h"
 #include "base/names.h"
-#include "base/test_hooks.h"
 #include "consensus/raft_log.h"
 #include "directory/cluster_init.h"
 #include "directory/cluster_record.h"
 #include "membership/membership.h"
-#include "membership/server_record.h"
 #include "runtime/paced_queries.h"
+#include "base/server_ref.h"
+#include "base/test_hooks.h"
 
 namespace fedpool::admin {
 namespace {
@@ -131,7 +131,7 @@ void ClusterRecovery::add_server(const proto::InspectServerRequest::Response& re
     if (!is_selected(pool)) continue;
     pool::PoolInspection& inspection = cluster_.pools[PoolId{pool.pool_id()}];
     if (inspection.entry.name().empty()) inspection.entry = pool;
-    inspection.holders.push_back(server);
+    if (inspection.holders.empty() || !FEDPOOL_PLANTED_BUG("pool.collect_only_from_roster")) inspection.holders.push_back(server);
   }
 }
 

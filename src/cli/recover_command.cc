@@ -5,6 +5,7 @@
 #include "base/quantity.h"
 #include "cli/commands.h"
 #include "cli/session.h"
+#include <fmt/format.h>
 
 namespace fedpool::cli {
 namespace {

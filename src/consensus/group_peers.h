@@ -31,7 +31,7 @@ class GroupPeers final : public PeerView {
   // True for a server that is not watched.
   [[nodiscard]] bool is_responsive(ServerId server_id) const override;
   void update_address(proto::ServerRef& server) const override { server = get_current_reference(server); }
-  [[nodiscard]] bool is_lost(ServerId server_id) const override { return lost_ids_.contains(server_id); }
+  [[nodiscard]] bool is_lost(ServerId server_id) const override;
   [[nodiscard]] bool is_replaced(ServerId server_id) const override;
 
  private:

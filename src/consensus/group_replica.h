@@ -51,7 +51,6 @@ class GroupReplica final : public Group {
   // See proto::RebuildGroupRequest.
   void permit_rebuild(const std::set<ServerId>& lost_ids, const std::set<ServerId>& skipped_ids);
   void record_free_bytes(ServerId server_id, uint64_t free_bytes);
-  void record_compact_reader(ServerId server_id);
   // Returns false if this server still leads although another voter could.
   bool transfer_leadership();
 
@@ -148,7 +147,6 @@ class GroupReplica final : public Group {
   bool has_seen_leader_ = false;
   std::string notified_config_;
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
-  std::set<ServerId> compact_reader_ids_;  // The voters and learners that accept compact snapshots.
   std::set<std::string> awaited_servers_;
   std::set<ServerId> skipped_ids_;  // See proto::RebuildGroupRequest.
   std::optional<ReplicaOwner::StopReason> stop_reason_;

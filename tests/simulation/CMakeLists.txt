@@ -55,7 +55,7 @@ else()
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
-                late_volumes declarations)
+                late_volumes declarations mistaken_removals)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   # See journal/bugs/disk_identity/rebooted-replicas-wait-in-move.md.
@@ -71,7 +71,8 @@ else()
     single_reply_read unconditional_renewal unowned_read pool.trust_every_restart server.witness_ignores_position
     resume_without_fence)
   add_planted_bug_test(slow_takeovers "" fence_ignores_running_writes)
-  add_planted_bug_test(lost_racks "" pool.removal_lowers_copies pool.removal_accepts_loss pool.status_skips_inspection)
+  add_planted_bug_test(lost_racks "" pool.removal_lowers_copies pool.status_skips_inspection)
+  add_planted_bug_test(mistaken_removals "" pool.removal_changes_quorum consensus.removal_changes_quorum)
   add_planted_bug_test(declarations "" consensus.ignore_changed_rack market.keep_grants_above_limit)
   add_planted_bug_test(failed_writes "" show_aborted_write)
   add_planted_bug_test(failed_writes "not linearizable" accept_void_version copy_undecided_version --irreversible-writes)

@@ -8,7 +8,6 @@
 #include "base/test_hooks.h"
 #include "consensus/voter_maintainer.h"
 #include "replication/epoch_record.h"
-#include "replication/volume_layout.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::pool {
@@ -364,7 +363,6 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
         pools_.contains(pool_id) ? pools_.at(pool_id).make_report() : context_.make_empty_report();
   }
   if (proto::LayoutPart part = load_part(pool_id, request.known_revision()); part.has_catalog()) {
-    if (!request.accepts_shard_bitmaps()) replication::expand_volumes(*part.mutable_catalog()->mutable_volumes());
     if (part.catalog().revision() <= request.known_revision()) part.clear_catalog();
     *response.mutable_part() = std::move(part);
   }

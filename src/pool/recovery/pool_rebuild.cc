@@ -115,7 +115,6 @@ void add_volume_changes(const ReplicatedState& state, const proto::PoolLayout& c
   for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
     if (!retained_ids.contains(volume.volume_id())) command.add_deleted_volume_ids(volume.volume_id());
   }
-  replication::expand_volumes(*command.mutable_volumes());
 }
 
 proto::ShardConfig record_lost_members(proto::ShardConfig config, const std::set<ServerId>& lost_ids) {

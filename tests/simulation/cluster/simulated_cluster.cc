@@ -6,6 +6,7 @@
 #include "directory/cluster_record.h"
 #include "replication/config_transitions.h"
 #include "runtime/parallel.h"
+#include "admin/cluster_recovery.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -131,8 +132,22 @@ Status SimulatedCluster::remove_all_identities(const std::string& server_name) {
   return ids.empty() ? status : run_task(admin_->remove_servers(ids));
 }
 
-Status SimulatedCluster::recreate_directory() {
-  const Status status = run_task(admin_->initialize_cluster()).status();
+Result<proto::RecoveryPlan> SimulatedCluster::plan_recovery(const std::string& pool_name) {
+  return run_task(admin_->recover_cluster(pool_name));
+}
+
+Status SimulatedCluster::recover() {
+  const Result<proto::RecoveryPlan> plan = plan_recovery();
+  FEDPOOL_RETURN_IF_ERROR(plan.status());
+  if (plan->plan_id() != 0) FEDPOOL_RETURN_IF_ERROR(confirm_recovery(*plan));
+  FEDPOOL_RETURN_IF_ERROR(admin::check_blocked_recoveries(*plan));
+  return plan->plan_id() != 0 ? absl::OkStatus() : absl::FailedPreconditionError("nothing to recover");
+}
+
+Status SimulatedCluster::confirm_recovery(const proto::RecoveryPlan& plan, const std::string& pool_name) {
+  log_monitor_.permit_rebuild(consensus::GroupId{plan.directory().group_id()});
+  for (const proto::PoolRecovery& pool : plan.pools()) log_monitor_.permit_rebuild(consensus::GroupId{pool.group().group_id()});
+  const Status status = run_task(admin_->recover_cluster(pool_name, plan.plan_id())).status();
   for (const SimulatedServer& server : servers_) {
     if (!server.is_serving()) continue;
     const proto::ClusterRecord& record = server.get_instance()->get_membership().get_cluster_record();

@@ -78,8 +78,11 @@ class SimulatedCluster {
   // server.
   Status remove_all_identities(const std::string& server_name);
 
-  // Runs `cluster init` again, after the removal of every voter of the directory.
-  Status recreate_directory();
+  // These run `cluster recover` without and with --confirm.
+  Result<proto::RecoveryPlan> plan_recovery(const std::string& pool_name = "");
+  Status confirm_recovery(const proto::RecoveryPlan& plan, const std::string& pool_name = "");
+  // Runs both. Fails with kFailedPrecondition if there is nothing to recover, or a silent server blocks a part.
+  Status recover();
 
   // Creates a pool and its volume, and waits until it is healthy. Aborts on failure.
   PoolId create_pool(const PoolOptions& options = {});

@@ -284,28 +284,8 @@ ShardSet list_shards_with_lost_quorum(RunContext& context) {
   return shards;
 }
 
-ShardSet list_undecidable_shards(RunContext& context, const std::vector<SimulatedServer*>& lost_servers) {
-  const auto is_lost = [&](const proto::ServerRef& server) {
-    return std::ranges::count(lost_servers, &context.control_plane.get_server(server)) > 0;
-  };
-  std::set<std::string> racks;
-  for (const SimulatedServer* server : lost_servers) racks.insert(server->get_rack());
-  ShardSet shards;
-  for (const auto& [pool_id, pool] : context.pools) {
-    const proto::PoolLayout layout = context.cluster.get_pool_layout(pool_id);
-    if (!is_majority(layout.voters(), is_lost)) continue;
-    for (const proto::ShardConfig& config : layout.shards()) {
-      if (racks.size() >= config.copies() &&
-          is_majority(list_voters(config), [&](const proto::ShardMember& voter) { return is_lost(voter.server()); })) {
-        shards.emplace(pool_id, config.shard_index());
-      }
-    }
-  }
-  return shards;
-}
-
 OperatorStep find_permitted_operator_step(RunContext& context) {
-  if (!list_shards_with_lost_quorum(context).empty()) return OperatorStep::kLossAcceptance;
+  if (!list_shards_with_lost_quorum(context).empty()) return OperatorStep::kRemoval;
   const ReachableFleet fleet(context, context.cluster.get_admin_process());
   OperatorStep step = OperatorStep::kNone;
   for (const consensus::GroupId group_id : context.cluster.get_log_monitor().list_groups()) {

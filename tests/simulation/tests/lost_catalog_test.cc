@@ -26,7 +26,7 @@ class LostCatalog : public testing::Test {
     }
     for (SimulatedServer* server : cluster_.list_rack_servers("rack-0")) server->start();
     cluster_.advance_time(10s);
-    ASSERT_OK(cluster_.run_task(admin_.remove_servers(lost_names)));
+    ASSERT_OK(remove_and_recover(cluster_, lost_names));
     for (const char* rack : {"rack-3", "rack-3", "rack-4", "rack-4"}) cluster_.add_server(rack);
     ASSERT_TRUE(cluster_.wait_until([&] { return cluster_.is_pool_converged(pool_id_); }, 2min, 1s));
   }

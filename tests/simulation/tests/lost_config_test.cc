@@ -1,4 +1,4 @@
-// A rebuild of a pool's group whose survivors have missed configs under which writes were acknowledged.
+// The survivors of a pool's group have missed configs under which writes were acknowledged.
 
 #include "simulation/tests/pool_test_support.h"
 
@@ -7,16 +7,20 @@ namespace {
 
 using ServerSet = std::set<std::string>;
 
-void remove_and_rebuild(LoadedCluster& cluster, PoolId pool_id, const ServerSet& lost_names) {
+// Removes the servers, after which the block must stay unreadable and the status must name the remedy.
+void remove_and_expect_outage(LoadedCluster& cluster, PoolId pool_id, const ServerSet& lost_names, uint64_t block_index = 0) {
   cluster.advance_time(10s);
   cluster.refresh_join_addresses();
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({lost_names.begin(), lost_names.end()})));
-  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 3min, 1s));
-  cluster.advance_time(20s);
+  for (const std::string& name : lost_names) ASSERT_OK(cluster.remove_all_identities(name));
+  cluster.advance_time(3min);
   cluster.add_gateway();
+  EXPECT_EQ(cluster.find_manager(pool_id), nullptr);
+  EXPECT_FALSE(cluster.read_block(pool_id, block_index, cluster.get_gateways().size() - 1).ok());
+  const Result<proto::PoolStatus> status = cluster.run_task(cluster.get_admin().get_pool("db"));
+  EXPECT_THAT(status.ok() ? fmt::to_string(fmt::join(status->reasons(), "; ")) : get_message(status.status()), testing::HasSubstr("fedpool cluster recover"));
 }
 
-TEST(LostConfig, ShardThatNoSurvivorKnowsIsNotPlacedAnew) {
+TEST(LostConfig, ShardThatNoSurvivorKnowsIsPlacedAnewOnlyUnderAPlan) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1, .volume_bytes = 0});
   cluster.advance_time(5s);
@@ -42,10 +46,12 @@ TEST(LostConfig, ShardThatNoSurvivorKnowsIsNotPlacedAnew) {
   lost_names.insert(lost_shard.replicas(0).server().name());
   for (const std::string& name : lost_names) cluster.get_server(name).crash();
   former_voter->start();
-  remove_and_rebuild(cluster, pool_id, lost_names);
   const uint64_t block_index = lost_shard.shard_index() * stripe_blocks;
-  EXPECT_FALSE(cluster.read_block(pool_id, block_index, 1).ok());
-  ASSERT_OK(cluster.run_task(cluster.get_admin().accept_loss("db")));
+  remove_and_expect_outage(cluster, pool_id, lost_names, block_index);
+  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
+  ASSERT_EQ(plan.pools_size(), 1);
+  EXPECT_EQ(std::ranges::count(plan.pools(0).shards(), lost_shard.shard_index(), &proto::ShardRecovery::shard_index), 1);
+  ASSERT_OK(cluster.confirm_recovery(plan));
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
   EXPECT_EQ(cluster.read_block(pool_id, block_index, 1).value_or(Block()), make_block(0));
 }
@@ -71,27 +77,31 @@ TEST(LostConfig, SurvivorsOfAPartitionDoNotServeEarlierData) {
   cluster.get_gateways().front().crash();
   for (SimulatedServer* server : {&replica, &standby}) cluster.get_network().reset_connections(server->get_process());
   cluster.get_network().heal(partition_id);
-  remove_and_rebuild(cluster, pool_id, lost_names);
-  const bool is_stale = cluster.read_block(pool_id, 0, 1).value_or(Block()) == make_block(1);
-  EXPECT_FALSE(is_stale);
+  remove_and_expect_outage(cluster, pool_id, lost_names);
 }
 
-TEST(LostConfig, DirectoryThatHasMissedARaisedCopyCountCausesNoLoss) {
+TEST(LostConfig, SurvivorThatMissedALoweredCopyCountServesNothing) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
-  PoolOptions options{.capacity_bytes = kMiB, .iops = 100, .copy_count = 2};
+  PoolOptions options{.capacity_bytes = kMiB, .iops = 100};
   const PoolId pool_id = cluster.create_pool(options);
-  ASSERT_OK(edit_directory_entry(cluster, [](proto::PoolRef& entry) { entry.add_members("other"); }));
-  options.copy_count = 3;
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  cluster.advance_time(10s);
+  cluster.get_server("server-0").crash();
+  cluster.advance_time(5s);
+  options.copy_count = 2;
   ASSERT_OK(set_target(cluster, options));
   cluster.advance_time(20s);
-  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(2)));
   const ServerSet lost_names{"server-1", "server-2"};
   for (const std::string& name : lost_names) cluster.get_server(name).crash();
-  remove_and_rebuild(cluster, pool_id, lost_names);
-  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(1));
+  cluster.get_gateways().front().crash();
+  cluster.get_server("server-0").start();
+  remove_and_expect_outage(cluster, pool_id, lost_names);
+  for (const std::string& name : lost_names) cluster.get_server(name).start();
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(2));
 }
 
-TEST(LostConfig, DirectoryRevealsALoweredCopyCount) {
+TEST(LostConfig, IntactDirectoryPermitsNoRebuild) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 12});
   PoolOptions options{.capacity_bytes = kMiB, .iops = 100};
   const PoolId pool_id = cluster.create_pool(options);
@@ -117,9 +127,7 @@ TEST(LostConfig, DirectoryRevealsALoweredCopyCount) {
   for (const std::string& name : lost_names) cluster.get_server(name).crash();
   cluster.get_gateways().front().crash();
   for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->start();
-  remove_and_rebuild(cluster, pool_id, lost_names);
-  EXPECT_FALSE(cluster.read_block(pool_id, 0, 1).ok());
-  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 1s));
+  remove_and_expect_outage(cluster, pool_id, lost_names);
 }
 
 TEST(LostConfig, RunningGatewayUsesAShardThatIsCreatedAnew) {
@@ -131,8 +139,8 @@ TEST(LostConfig, RunningGatewayUsesAShardThatIsCreatedAnew) {
     ServerSet lost_names{cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name()};
     for (const SimulatedServer* voter : list_voters(cluster, pool_id)) lost_names.insert(voter->get_name());
     for (const std::string& name : lost_names) cluster.get_server(name).crash();
-    remove_and_rebuild(cluster, pool_id, lost_names);
-    ASSERT_OK(cluster.run_task(cluster.get_admin().accept_loss("db")));
+    remove_and_expect_outage(cluster, pool_id, lost_names);
+    ASSERT_OK(cluster.recover());
     ASSERT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
     cluster.read_block(pool_id, 0).IgnoreError();  // The request that discovers the rebuild still uses the lost shard.
     cluster.advance_time(1s);
@@ -155,9 +163,7 @@ TEST(LostConfig, RemovedRackCountsAlthoughNoSurvivorSawItInThePool) {
   for (const std::string& name : lost_names) cluster.get_server(name).crash();
   cluster.get_gateways().front().crash();
   cluster.get_server("server-2").start();
-  remove_and_rebuild(cluster, pool_id, lost_names);
-  EXPECT_FALSE(cluster.read_block(pool_id, 0, 1).ok());
-  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 1s));
+  remove_and_expect_outage(cluster, pool_id, lost_names);
 }
 
 TEST(LostConfig, OutdatedRosterWithHalfOfItsVotersRemovedExcludesNoLoss) {
@@ -192,79 +198,54 @@ TEST(LostConfig, OutdatedRosterWithHalfOfItsVotersRemovedExcludesNoLoss) {
   for (const std::string& name : lost_names) cluster.get_server(name).crash();
   cluster.get_gateways().front().crash();
   for (SimulatedServer* server : {&survivor, &standby}) server->start();
-  cluster.advance_time(30s);
-  cluster.refresh_join_addresses();
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({lost_names.begin(), lost_names.end()})));
-  cluster.advance_time(10s);
-  ASSERT_OK(cluster.run_task(cluster.get_admin().initialize_cluster()));
-  ASSERT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 3min));
-  cluster.advance_time(20s);
-  cluster.add_gateway();
-  EXPECT_FALSE(cluster.read_block(pool_id, block_index, 1).ok());
+  remove_and_expect_outage(cluster, pool_id, lost_names, block_index);
 }
 
-// server-2 is cut off, but keeps running, while the pool repairs onto a rack that it has never seen in the pool.
-class MissedRepair : public testing::Test {
- protected:
-  void SetUp() override {
-    ASSERT_OK(cluster_.run_task(cluster_.get_admin().set_drain("server-3", true)));
-    pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100});
-    ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(1)));
-    cluster_.advance_time(30s);
-    cluster_.get_network().isolate({&survivor_.get_process()});
-    cluster_.advance_time(10s);
-    ASSERT_OK(cluster_.run_task(cluster_.get_admin().set_drain("server-3", false)));
-    cluster_.advance_time(1min);
-    ASSERT_TRUE(cluster_.is_pool_converged(pool_id_));
-    ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
-    for (const char* name : {"server-0", "server-1", "server-3"}) cluster_.get_server(name).crash();
-    cluster_.get_gateways().front().crash();
-    cluster_.get_network().reset_connections(survivor_.get_process());
-    cluster_.get_network().heal_all();
-  }
+enum class HolderChange { kNone, kNewRack, kEmptyDisk, kLargeRack };
 
-  void expect_reported_loss() {
-    EXPECT_FALSE(cluster_.read_block(pool_id_, 0, 1).ok());
-    EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "fedpool pool accept-loss", 1s));
-  }
+// server-2 is cut off, but keeps running, while the pool repairs onto server-3, which it has never seen in the pool.
+class MissedRepair : public testing::TestWithParam<HolderChange> {};
 
-  LoadedCluster cluster_{{.rack_count = 4, .servers_per_rack = 1}};
-  SimulatedServer& survivor_ = cluster_.get_server("server-2");
-  PoolId pool_id_{};
-};
-
-TEST_F(MissedRepair, IsReportedByASurvivorThatKeptRunning) {
-  remove_and_rebuild(cluster_, pool_id_, {"server-0", "server-1", "server-3"});
-  expect_reported_loss();
-}
-
-TEST_F(MissedRepair, IsReportedAfterARebootBetweenTheRemovals) {
-  cluster_.advance_time(30s);
-  cluster_.refresh_join_addresses();
-  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server("server-3")));
-  cluster_.advance_time(30s);
-  reboot_server(survivor_);
-  remove_and_rebuild(cluster_, pool_id_, {"server-0", "server-1"});
-  ASSERT_OK(cluster_.run_task(cluster_.get_admin().confirm_running_servers()));
-  cluster_.advance_time(10s);
-  expect_reported_loss();
-}
-
-TEST(LostConfig, RemovalThatAManagerHasSeenDoesNotCountTowardALaterLoss) {
+TEST_P(MissedRepair, LeavesNoSurvivorThatServesEarlierData) {
   LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
-  ASSERT_OK(cluster.run_task(cluster.get_admin().set_drain("server-3", true)));
+  SimulatedServer& survivor = cluster.get_server("server-2");
+  SimulatedServer& holder = cluster.get_server("server-3");
+  ASSERT_OK(set_drain(cluster, holder));
+  // The survivor's view has only a sample of such a rack after a restart.
+  for (int index = 0; GetParam() == HolderChange::kLargeRack && index < 70; ++index) {
+    SimulatedServer& server = cluster.add_server("rack-0");
+    cluster.advance_time(3s);
+    ASSERT_OK(set_drain(cluster, server));
+  }
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
   ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
-  cluster.get_server("server-3").crash();
   cluster.advance_time(30s);
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_server("server-3")));
-  cluster.advance_time(2s);
-  const ServerSet lost_names{"server-0", "server-1"};
+  cluster.get_network().isolate({&survivor.get_process()});
+  cluster.advance_time(10s);
+  if (GetParam() == HolderChange::kNewRack) {
+    holder.get_options().rack = "rack-9";
+    restart_server(holder);
+    cluster.advance_time(10s);
+  }
+  ASSERT_OK(set_drain(cluster, holder, false));
+  cluster.advance_time(1min);
+  ASSERT_TRUE(cluster.is_pool_converged(pool_id));
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(2)));
+  ServerSet lost_names{"server-0", "server-1", "server-3"};
   for (const std::string& name : lost_names) cluster.get_server(name).crash();
-  restart_server(cluster.get_server("server-2"));
-  remove_and_rebuild(cluster, pool_id, lost_names);
-  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(1));
+  if (GetParam() == HolderChange::kEmptyDisk) {
+    lost_names.erase(holder.get_name());
+    holder.get_device().restore_image({});
+    holder.start();
+  }
+  cluster.get_gateways().front().crash();
+  restart_server(survivor);
+  cluster.get_network().heal_all();
+  cluster.advance_time(30s);
+  remove_and_expect_outage(cluster, pool_id, lost_names);
 }
+
+INSTANTIATE_TEST_SUITE_P(Holders, MissedRepair, testing::Values(HolderChange::kNone, HolderChange::kNewRack, HolderChange::kEmptyDisk, HolderChange::kLargeRack));
 
 }  // namespace
 }  // namespace fedpool::simulation

@@ -68,7 +68,7 @@ void destroy_servers(LoadedCluster& cluster, const std::vector<SimulatedServer*>
   cluster.get_network().heal_all();
   cluster.advance_time(20s);
   cluster.refresh_join_addresses();
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(names)));
+  ASSERT_OK(remove_and_recover(cluster, names));
   cluster.advance_time(30s);
 }
 
@@ -149,7 +149,7 @@ void lose_directory_after_deletion(LoadedCluster& cluster, bool loses_pool_voter
   cluster.advance_time(20s);
   ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
   cluster.advance_time(10s);
-  ASSERT_TRUE(cluster.run_task(cluster.get_admin().initialize_cluster()).value().is_new);
+  ASSERT_OK(cluster.recover());
   absent->start();
 }
 

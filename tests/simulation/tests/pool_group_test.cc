@@ -37,7 +37,7 @@ TEST(SmallVoter, RecoversARebuiltGroupInSeveralCommands) {
     server->crash();
     lost_names.push_back(server->get_name());
   }
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
+  ASSERT_OK(remove_and_recover(cluster, lost_names));
   EXPECT_OK(cluster.verify_final_state());
 }
 

@@ -38,7 +38,8 @@ class RemovedReplicas : public testing::Test {
     cluster_.get_network().isolate(isolated);
     cluster_.advance_time(20s);
     remove_servers(cluster_, replicas_);
-    EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 30s));
+    cluster_.advance_time(30s);
+    EXPECT_THAT(cluster_.run_task(cluster_.get_admin().get_pool("db"))->reasons(), testing::Contains(testing::HasSubstr("fedpool cluster recover")));
     old_image_ = replicas_[0]->get_device().get_image();
     EXPECT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
   }
@@ -50,11 +51,6 @@ class RemovedReplicas : public testing::Test {
     }
   }
 
-  bool has_event(std::string_view text) {
-    return std::ranges::any_of(cluster_.run_task(cluster_.get_admin().list_pool_events("db")).value(),
-                               [&](const auto& event) { return event.message().find(text) != std::string::npos; });
-  }
-
   // Ends the partition. Each server then stops as `fedpool server run` would.
   void return_servers() {
     cluster_.get_network().heal_all();
@@ -62,7 +58,7 @@ class RemovedReplicas : public testing::Test {
       if (!replica->is_serving()) continue;
       ++running_count_;
       replica->get_tasks().spawn([this, replica]() -> Task<> {
-        co_await replica->get_instance()->wait_for_repairs();
+        co_await replica->get_instance()->wait_for_removal();
         --running_count_;
       });
     }
@@ -83,8 +79,10 @@ class RemovedReplicas : public testing::Test {
   void expect_repair() {
     return_servers();
     EXPECT_TRUE(wait_for_exits());
+    for (const SimulatedServer* replica : replicas_) {
+ if (replica->is_serving()) EXPECT_TRUE(replica->get_instance()->get_ledger().get_grants().empty());
+}
     EXPECT_TRUE(is_write_readable());
-    EXPECT_TRUE(has_event("a repair copies its data"));
   }
 
   LoadedCluster cluster_{{.rack_count = 8, .servers_per_rack = 1}};
@@ -124,7 +122,7 @@ TEST_F(RemovedReplicas, AreNoSourceWithOnlyAnOldDisk) {
   return_servers();
   cluster_.advance_time(2min);
   EXPECT_FALSE(cluster_.read_block(pool_id_, 0).ok());
-  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 1s));
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "fedpool cluster recover", 1s));
 }
 
 TEST_F(RemovedReplicas, ReportTheSizeOfTheirRepair) {
@@ -138,13 +136,27 @@ class ThreeRemovedReplicas : public RemovedReplicas {
   ThreeRemovedReplicas() : RemovedReplicas(3) {}
 };
 
-TEST_F(ThreeRemovedReplicas, MinorityWaitsForTheOthersUntilTheLossIsAccepted) {
+TEST_F(ThreeRemovedReplicas, OneThatReturnsIsTheSourceOfARecovery) {
   for (const size_t index : {1, 2}) replicas_[index]->crash();
   return_servers();
   EXPECT_FALSE(wait_for_exits());
-  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 1s));
-  ASSERT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "fedpool cluster recover", 1s));
+  ASSERT_OK(cluster_.recover());
   EXPECT_TRUE(wait_for_exits());
+  EXPECT_TRUE(is_write_readable());
+}
+
+TEST_F(ThreeRemovedReplicas, AreCopiedAfterTheyRestartWithTheKnowledgeOfTheirRemoval) {
+  set_drain_of_survivors(true);
+  cluster_.get_network().heal_all();
+  cluster_.advance_time(30s);
+  for (SimulatedServer* replica : replicas_) {
+    ASSERT_TRUE(replica->get_instance()->get_ledger().is_draining());
+    restart_server(*replica);
+  }
+  cluster_.advance_time(10s);
+  set_drain_of_survivors(false);
+  expect_repair();
 }
 
 class RemovedVoterMajority : public RemovedReplicas {
@@ -154,13 +166,10 @@ class RemovedVoterMajority : public RemovedReplicas {
 
 TEST_F(RemovedVoterMajority, IsCopiedIfItHasNotMovedTheShard) { expect_repair(); }
 
-TEST_F(RemovedVoterMajority, KnownIssueIsNoSourceAfterItHasMovedTheShard) {
+TEST_F(RemovedVoterMajority, IsCopiedAfterItHasMovedTheShard) {
   replicas_[0]->crash();
   cluster_.advance_time(2min);
-  return_servers();
-  EXPECT_TRUE(wait_for_exits());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_write_readable()), "is_write_readable");
-  EXPECT_FALSE(cluster_.read_block(pool_id_, 0, 1).ok());
+  expect_repair();
 }
 
 class RemovedVoterMajorityWithTwoCopies : public RemovedVoterMajority {
@@ -168,50 +177,64 @@ class RemovedVoterMajorityWithTwoCopies : public RemovedVoterMajority {
   RemovedVoterMajorityWithTwoCopies() : RemovedVoterMajority(2) {}
 };
 
-TEST_F(RemovedVoterMajorityWithTwoCopies, KnownIssueIsNoSource) {
+TEST_F(RemovedVoterMajorityWithTwoCopies, IsCopied) { expect_repair(); }
+
+TEST_F(RemovedReplicas, ServeAndNeedNoRecoveryWhileNoOtherServerHasRoom) {
+  const proto::RecoveryPlan plan = cluster_.plan_recovery().value();
+  set_drain_of_survivors(true);
+  return_servers();
+  EXPECT_FALSE(wait_for_exits());
+  EXPECT_EQ(cluster_.read_block(pool_id_, 0).value_or(Block()), make_block(2));
+  EXPECT_OK(cluster_.write_block(pool_id_, 1, make_block(3)));
+  EXPECT_THAT(cluster_.confirm_recovery(plan), has_error(absl::StatusCode::kFailedPrecondition, "does not match"));
+  EXPECT_EQ(cluster_.plan_recovery().value().plan_id(), 0);
+}
+
+TEST_F(RemovedReplicas, ExitAndKeepTheirDataAfterARecovery) {
+  ASSERT_OK(cluster_.recover());
+  cluster_.advance_time(1min);
   return_servers();
   EXPECT_TRUE(wait_for_exits());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_write_readable()), "is_write_readable");
-  EXPECT_FALSE(cluster_.read_block(pool_id_, 0, 1).ok());
-}
-
-TEST_F(RemovedReplicas, AreNoLossToAcceptWhileTheyRun) {
-  set_drain_of_survivors(true);
-  cluster_.get_network().heal_all();
-  for (SimulatedServer* replica : replicas_) replica->get_tasks().spawn(replica->get_instance()->wait_for_repairs());
-  cluster_.advance_time(1min);
-  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_DEGRADED, "keep them running", 1s));
-  EXPECT_FALSE(cluster_.run_task(cluster_.get_admin().accept_loss("db")).ok());
-  for (SimulatedServer* replica : replicas_) replica->crash();
-  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "accept-loss", 30s));
-  EXPECT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
-}
-
-TEST_F(RemovedReplicas, CancelAnAcceptedLossThatWaitsForRoom) {
-  set_drain_of_survivors(true);
-  ASSERT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
-  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, "wait for a new replica", 30s));
-  cluster_.get_network().heal_all();
-  for (SimulatedServer* replica : replicas_) replica->get_tasks().spawn(replica->get_instance()->wait_for_repairs());
-  cluster_.advance_time(1min);
-  set_drain_of_survivors(false);
-  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_HEALTHY, "", 2min));
-  for (SimulatedServer* replica : replicas_) replica->crash();
-  cluster_.refresh_join_addresses();
-  cluster_.add_gateway();
-  EXPECT_TRUE(cluster_.read_block(pool_id_, 0, 1).value_or(Block()) == make_block(2));
-  EXPECT_FALSE(has_event("continues with the data that remains"));
-}
-
-TEST_F(RemovedReplicas, KeepTheirDataAndAreReportedAfterAnAcceptedLoss) {
-  ASSERT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
-  cluster_.advance_time(1min);
-  cluster_.get_network().heal_all();
   cluster_.advance_time(2min);
-  for (const SimulatedServer* replica : replicas_) {
+  for (SimulatedServer* replica : replicas_) {
     EXPECT_FALSE(replica->get_instance()->get_ledger().get_grants().empty());
+    // The fence is durable.
+    cluster_.get_network().isolate({&replica->get_process()});
+    reboot_server(*replica);
+    cluster_.advance_time(1s);
+    EXPECT_TRUE(replica->get_instance()->get_membership().is_fenced(get_server_id(replica->get_instance()->get_ref())));
   }
-  EXPECT_TRUE(has_event("may have the only copies"));
+}
+
+// Two of three replicas serve reads behind the partition. The third stays with the manager.
+TEST(RemovedMajority, LeavesNoSurvivorThatServesEarlierData) {
+  LoadedCluster cluster({.rack_count = 12, .servers_per_rack = 1, .gateway_count = 2});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  cluster.advance_time(20s);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  const auto get_server = [&](const proto::ShardMember& member) { return &cluster.get_server(member.server().name()); };
+  const std::vector<SimulatedServer*> removed{get_server(config.replicas(0)), get_server(config.replicas(1))};
+  cluster.get_network().isolate({&removed[0]->get_process(), &removed[1]->get_process(), &cluster.get_gateways().front().get_process()});
+  remove_servers(cluster, removed);
+  cluster.advance_time(1min);
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(1));
+  EXPECT_FALSE(cluster.write_block(pool_id, 0, make_block(2), 1).ok());
+  EXPECT_FALSE(cluster.read_block(pool_id, 0, 1).ok());
+  cluster.get_network().heal_all();
+  EXPECT_OK(cluster.write_block(pool_id, 0, make_block(3), 1));
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(3));
+}
+
+TEST(RemovedServer, CannotCancelItsDrain) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  SimulatedServer& server = cluster.get_servers().back();
+  remove_servers(cluster, {&server});
+  cluster.advance_time(1min);
+  EXPECT_THAT(set_drain(cluster, server, false), has_error(absl::StatusCode::kFailedPrecondition, "is removed"));
+  EXPECT_EQ(list_voters(cluster, pool_id).size(), 3);
+  EXPECT_OK(cluster.write_block(pool_id, 0, make_block(1)));
 }
 
 TEST(StalledStandby, IsNotRemovedBeforeItsManagerHasSynchronizedTheShard) {
@@ -239,24 +262,6 @@ TEST(StalledStandby, IsNotRemovedBeforeItsManagerHasSynchronizedTheShard) {
   EXPECT_TRUE(is_drained());
 }
 
-TEST(VoterlessPool, DeletionIsUnconfirmedWhileMembersRemain) {
-  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
-  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 64 * kMiB, .iops = 20'000});
-  cluster.advance_time(20s);
-  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
-  ASSERT_GT(cluster.get_pool_status(pool_id).members_size(), voters.size());
-  // A silent server keeps the members from creating the group anew.
-  SimulatedServer& silent = cluster.add_server("rack-0");
-  cluster.advance_time(20s);
-  silent.crash();
-  remove_servers(cluster, voters);
-  for (SimulatedServer* voter : voters) voter->crash();
-  cluster.refresh_join_addresses();
-  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)),
-              has_error(absl::StatusCode::kUnavailable, "the deletion of pool db is recorded but not confirmed"));
-  EXPECT_TRUE(cluster.run_task(cluster.get_admin().list_pools()).value().empty());
-}
-
 TEST(HalfOfTheVoters, RebuildsTheGroupAlthoughAnUnrelatedServerIsSilent) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
@@ -269,7 +274,9 @@ TEST(HalfOfTheVoters, RebuildsTheGroupAlthoughAnUnrelatedServerIsSilent) {
   std::ranges::find_if(cluster.get_servers(), [&](SimulatedServer& server) {
     return std::ranges::count(voters, &server) == 0;
   })->crash();
-  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 30s));
+  cluster.advance_time(30s);
+  ASSERT_EQ(cluster.find_manager(pool_id), nullptr);
+  ASSERT_OK(cluster.recover());
   cluster.refresh_join_addresses();
   EXPECT_EQ(cluster.run_task(cluster.get_admin().list_volumes("db")).value().size(), 1);
 }

@@ -4,6 +4,7 @@
 #include "directory/directory_service.h"
 #include "runtime/parallel.h"
 #include "unit/consensus/host_fleet.h"
+#include "directory/cluster_record.h"
 
 namespace fedpool::directory {
 namespace {
@@ -215,7 +216,7 @@ TEST_F(DirectoryTest, FullDirectoryRefusesNewPoolsUntilOthersAreDeleted) {
   EXPECT_OK(add_pool(pool_id));
 }
 
-TEST_F(DirectoryTest, InitRecreatesDirectoryAfterAllVotersAreRemoved) {
+TEST_F(DirectoryTest, InitRecreatesOnlyTheDirectoryThatItNamesAsLost) {
   const proto::ClusterRecord cluster = run_init();
   for (const proto::ServerRef& voter : cluster.directory_voters()) get_server(voter).crash_process();
   TestServer& survivor = *std::ranges::find_if(servers, [](auto& server) { return server.process.is_running(); });
@@ -225,7 +226,8 @@ TEST_F(DirectoryTest, InitRecreatesDirectoryAfterAllVotersAreRemoved) {
 
   for (const auto& voter : cluster.directory_voters()) survivor.membership->remove_server(ServerId{voter.server_id()});
   simulation.advance_time(10s);
-  const InitResult result = simulation.run_task(start_init({survivor.reference.address()})).value();
+  EXPECT_FALSE(simulation.run_task(start_init({survivor.reference.address()})).value().is_new);
+  const InitResult result = simulation.run_task(initialize_cluster(client_process, *client_endpoint, {survivor.reference.address()}, get_directory_group_id(cluster))).value();
   EXPECT_TRUE(result.is_new);
   EXPECT_EQ(result.cluster.cluster_id(), cluster.cluster_id());
   EXPECT_OK(simulation.run_task(survivor_client.unregister_pool(PoolId{1})));

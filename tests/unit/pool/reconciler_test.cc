@@ -72,7 +72,6 @@ class Reconciler : public testing::Test {
       member.peer.server.set_rack(fmt::format("rack-{}", number));
       member.peer.incarnation = Incarnation{1};
       member.has_report = true;
-      member.disk_evidence.emplace();
       proto::Grant grant = demands.at(0).shard.grant;
       grant.set_grant_id(number);
       grant.set_is_standby(std::ranges::count(standby_numbers, number) > 0);
@@ -143,19 +142,6 @@ TEST_F(Reconciler, AnyDifferenceOrSilenceEndsTheComparisonWithASync) {
     EXPECT_FALSE(replication::is_comparing(get_config())) << name;
     EXPECT_TRUE(replication::is_sync_pending(get_config())) << name;
   }
-}
-
-TEST_F(Reconciler, SalvageSourceIsRetainedByTheRuleOfVersion030) {
-  set_silent(1, 6s);
-  commit_intents(run_pass().demands, {5});
-  run_until_stable();
-  get_report(5).set_corrupt_block_count(1);
-  for (int round = 0; round < 2; ++round) {
-    report_sync({2, 3, 5});
-    run_until_stable();
-  }
-  ASSERT_EQ(get_config().salvage_sources_size(), 1);
-  EXPECT_EQ(get_record(state_.get_shards()[0], GrantId{1}).required_converged_number(), UINT64_MAX);
 }
 
 TEST_F(Reconciler, GracePeriodGrowsWithTheData) {

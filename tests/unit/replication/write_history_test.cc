@@ -141,7 +141,7 @@ TEST(WriteHistory, LongHistoryFallsBackToMajorities) {
 }
 
 // Such a manager changes only the fields that it knows.
-TEST(WriteHistory, FieldsExpireUnderAManagerOfThePreviousVersion) {
+TEST(WriteHistory, DiskStateExpiresWithTheIncarnationAndFormerRoleWithAConvergence) {
   proto::ShardConfig config = set_standbys(make_config(3, 1), make_members(4, 1));
   ASSERT_EQ(get_disk_state(config, config.standbys(0)), ShardMember::INTACT);
   config.mutable_standbys(0)->set_incarnation(2);
@@ -149,15 +149,6 @@ TEST(WriteHistory, FieldsExpireUnderAManagerOfThePreviousVersion) {
   ASSERT_TRUE(is_former_member(config, config.standbys(1)));
   config.set_converged_number(config.number());
   EXPECT_FALSE(is_former_member(config, config.standbys(1)));
-}
-
-TEST(WriteHistory, FormerMemberOfThePreviousVersionMayHoldWritesAfterItLeaves) {
-  proto::ShardConfig config = set_standbys(make_config(3, 1), {});
-  EXPECT_FALSE(complete_sync(config).has_dropped_member());
-  config.mutable_standbys(0)->set_knows_former_role(false);
-  config = complete_sync(config);
-  EXPECT_TRUE(config.has_dropped_member());
-  EXPECT_TRUE(is_sync_pending(config));
 }
 
 TEST(WriteHistory, SuccessiveDisksOfAServerAreOneCopyBesideAnOldDisk) {

@@ -5,13 +5,14 @@
 #include "base/log.h"
 #include "base/name_list.h"
 #include "base/names.h"
+#include "base/server_ref.h"
+#include "base/test_hooks.h"
 #include "consensus/raft_log.h"
 #include "directory/cluster_init.h"
 #include "directory/cluster_record.h"
 #include "membership/membership.h"
 #include "runtime/paced_queries.h"
-#include "base/server_ref.h"
-#include "base/test_hooks.h"
+#include <ranges>
 
 namespace fedpool::admin {
 namespace {
@@ -131,7 +132,8 @@ void ClusterRecovery::add_server(const proto::InspectServerRequest::Response& re
     if (!is_selected(pool)) continue;
     pool::PoolInspection& inspection = cluster_.pools[PoolId{pool.pool_id()}];
     if (inspection.entry.name().empty()) inspection.entry = pool;
-    if (inspection.holders.empty() || !FEDPOOL_PLANTED_BUG("pool.collect_only_from_roster")) inspection.holders.push_back(server);
+    if (inspection.holders.empty() || !FEDPOOL_PLANTED_BUG("pool.collect_only_from_roster"))
+      inspection.holders.push_back(server);
   }
 }
 
@@ -329,7 +331,7 @@ Status check_blocked_recoveries(const proto::RecoveryPlan& plan) {
   return absl::FailedPreconditionError(
       fmt::format("{} cannot be recovered while servers that may hold a part of it are silent; restart or remove {}",
                   blocked.pool_name().empty() ? "the directory" : "pool " + blocked.pool_name(),
-                  format_name_list(blocked.server_names(), kMaxListedNameCount)));
+                  format_name_list(std::vector(blocked.server_names().begin(), blocked.server_names().end()), kMaxListedNameCount)));
 }
 
 }  // namespace fedpool::admin

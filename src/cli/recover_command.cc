@@ -1,11 +1,13 @@
 // `fedpool cluster recover`.
 
+#include <fmt/format.h>
+
 #include "admin/cluster_recovery.h"
 #include "base/credential_identity.h"
 #include "base/quantity.h"
 #include "cli/commands.h"
 #include "cli/session.h"
-#include <fmt/format.h>
+#include <ranges>
 
 namespace fedpool::cli {
 namespace {

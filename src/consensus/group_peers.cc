@@ -1,6 +1,7 @@
 #include "consensus/group_peers.h"
 
 #include <ranges>
+
 #include "base/test_hooks.h"
 
 namespace fedpool::consensus {
@@ -43,7 +44,8 @@ bool GroupPeers::is_responsive(ServerId server_id) const {
 }
 
 bool GroupPeers::is_lost(ServerId server_id) const {
-  return lost_ids_.contains(server_id) || (FEDPOOL_PLANTED_BUG("consensus.removal_changes_quorum") && membership_.is_removed(server_id));
+  return lost_ids_.contains(server_id) ||
+         (FEDPOOL_PLANTED_BUG("consensus.removal_changes_quorum") && membership_.is_removed(server_id));
 }
 
 bool GroupPeers::is_replaced(ServerId server_id) const {

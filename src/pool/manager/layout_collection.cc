@@ -17,7 +17,6 @@ class LayoutCollector {
   LayoutCollector(const ServerContext& server, Duration timeout, bool requests_reports = false)
       : server_(server),
         requests_reports_(requests_reports),
-        timeout_(timeout),
         deadline_(server.runtime.get_time() + timeout),
         call_finished_(server.runtime) {}
 
@@ -161,7 +160,6 @@ class LayoutCollector {
 
   const ServerContext& server_;
   bool requests_reports_;
-  Duration timeout_;
   TimePoint deadline_;
   CollectedLayout result_;
   std::map<uint32_t, proto::ShardConfig> configs_;

@@ -4,6 +4,7 @@
 #include "rpc/method_set.h"
 #include "runtime/scoped_call.h"
 #include "runtime/timeout.h"
+#include <ranges>
 
 namespace fedpool::pool {
 namespace {

@@ -56,7 +56,9 @@ void LogMonitor::check_commit(SimulatedServer& server, const consensus::Group& g
     const auto other_entry = other.hash_by_index.find(index);
     if (other_generation.recreation_count != generation.recreation_count ||
         (other_entry != other.hash_by_index.end() && other_entry->second != hash)) {
-      check_condition(recovered_group_ids_.contains(group.get_id()) && check_majority_lost(other_generation < generation ? other : log), "replaced intact log");
+      check_condition(recovered_group_ids_.contains(group.get_id()) &&
+                          check_majority_lost(other_generation < generation ? other : log),
+                      "replaced intact log");
     }
   }
 }

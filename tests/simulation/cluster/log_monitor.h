@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "simulation/cluster/simulated_server.h"
-#include <set>
 
 namespace fedpool::simulation {
 

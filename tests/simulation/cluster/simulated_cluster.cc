@@ -2,11 +2,11 @@
 
 #include <regex>
 
+#include "admin/cluster_recovery.h"
 #include "base/server_ref.h"
 #include "directory/cluster_record.h"
 #include "replication/config_transitions.h"
 #include "runtime/parallel.h"
-#include "admin/cluster_recovery.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -146,7 +146,8 @@ Status SimulatedCluster::recover() {
 
 Status SimulatedCluster::confirm_recovery(const proto::RecoveryPlan& plan, const std::string& pool_name) {
   log_monitor_.permit_rebuild(consensus::GroupId{plan.directory().group_id()});
-  for (const proto::PoolRecovery& pool : plan.pools()) log_monitor_.permit_rebuild(consensus::GroupId{pool.group().group_id()});
+  for (const proto::PoolRecovery& pool : plan.pools())
+    log_monitor_.permit_rebuild(consensus::GroupId{pool.group().group_id()});
   const Status status = run_task(admin_->recover_cluster(pool_name, plan.plan_id())).status();
   for (const SimulatedServer& server : servers_) {
     if (!server.is_serving()) continue;

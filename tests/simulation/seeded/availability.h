@@ -17,8 +17,8 @@ std::string describe_servers(RunContext& context, const SimulatedGateway& gatewa
 
 enum class OperatorStep {
   kNone,
-  kConfirmation,    // A rebooted server and the lost disks may have been a quorum.
-  kRemoval,  // A Raft group has no majority without the lost disks, or those may have been a write quorum.
+  kConfirmation,  // A rebooted server and the lost disks may have been a quorum.
+  kRemoval,       // A Raft group has no majority without the lost disks, or those may have been a write quorum.
 };
 
 // Returns the strongest step that the cluster may need while all its servers run.

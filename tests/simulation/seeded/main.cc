@@ -111,7 +111,7 @@ int main(int argument_count, char** arguments) {
                                                                {"slow_takeovers", kSlowTakeovers},
                                                                {"damaged_blocks", kDamagedBlocks},
                                                                {"removals", kRemovals},
-{"mistaken_removals", kMistakenRemovals},
+                                                               {"mistaken_removals", kMistakenRemovals},
                                                                {"silence_in_moves", kSilenceInMoves},
                                                                {"single_failures", kSingleFailures},
                                                                {"absent_racks", kAbsentRacks},

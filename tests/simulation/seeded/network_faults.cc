@@ -71,7 +71,7 @@ std::vector<FaultKind> list_network_faults() {
       {"resets", kOneServer, [](Fault fault) { return reset_connections(fault, fault.server.get_process()); }},
       {"mtu_black_hole", kOneServer, lower_mtu},
       {"rack_isolation", kManyServers, isolate_rack},
-{"removal_of_running_servers", kManyServers, remove_running_servers},
+      {"removal_of_running_servers", kManyServers, remove_running_servers},
       {"partition", kManyServers, [](Fault fault) { return partition_network(fault, draw_processes(fault.context)); }},
       {"gateway_partial_isolation", kManyServers,
        [](Fault fault) {

@@ -3,12 +3,12 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "runtime/parallel.h"
+#include "simulation/seeded/availability.h"
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/lasting_faults.h"
 #include "simulation/seeded/random_choices.h"
-#include "simulation/seeded/service_checks.h"
 #include "simulation/seeded/removals.h"
-#include "simulation/seeded/availability.h"
+#include "simulation/seeded/service_checks.h"
 
 namespace fedpool::simulation {
 namespace {

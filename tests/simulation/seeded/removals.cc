@@ -21,7 +21,8 @@ Task<> send_removals(RunContext& context, std::vector<ServerId> server_ids) {
 }
 
 bool is_removed_disk(const RunContext& context, const SimulatedServer& server) {
-  return server.get_instance() != nullptr && context.running_removed_ids.contains(get_server_id(server.get_instance()->get_ref()));
+  return server.get_instance() != nullptr &&
+         context.running_removed_ids.contains(get_server_id(server.get_instance()->get_ref()));
 }
 
 }  // namespace
@@ -56,7 +57,8 @@ Task<> remove_running_servers(Fault fault) {
 
 Status retire_removed_servers(RunContext& context) {
   SimulatedCluster& cluster = context.cluster;
-  for (const std::string& name : std::exchange(context.unreplaced_names, {})) cluster.add_server(cluster.get_server(name).get_rack());
+  for (const std::string& name : std::exchange(context.unreplaced_names, {}))
+    cluster.add_server(cluster.get_server(name).get_rack());
   std::vector<ServerId> remaining_ids;
   for (SimulatedServer* server : context.list_servers()) {
     if (!context.running_removed_names.contains(server->get_name())) continue;
@@ -119,7 +121,8 @@ void check_accepted_losses(RunContext& context) {
       const auto is_named = [&, id = pool_id](const auto& shard) {
         return shard.first == id && event.message().starts_with(fmt::format("shard {}:", shard.second));
       };
-      FEDPOOL_CHECK(std::ranges::any_of(context.permitted_losses, is_named), "liveness: needless loss in {}: {}", pool.name, event.message());
+      FEDPOOL_CHECK(std::ranges::any_of(context.permitted_losses, is_named), "liveness: needless loss in {}: {}",
+                    pool.name, event.message());
     }
   }
 }

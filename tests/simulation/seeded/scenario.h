@@ -16,31 +16,31 @@ enum class FaultOverlap {
 // Narrows the scenarios to a combination that is rare among all seeds.
 enum class Focus {
   kNone,
-  kSmallGroups,     // Three voters that crash, lose their disks and are replaced, also while a pool is created.
-  kSmallMetadata,   // Pools that outgrow the metadata map of the smallest disks, and then lose servers.
-  kContention,      // Three gateways on one volume, with a stalled or slow disk.
-  kIdentities,      // New addresses, empty disks and changes of the copy count.
-  kLostVoters,      // Every voter of a pool is destroyed and removed.
-  kFormerVoters,    // Old disks of founders, and of voters whose fellow voters have been replaced.
-  kLargeFleet,      // Every process behaves as in a large fleet.
-  kSkew,            // Lasting traffic to few shards, which shifts grants.
-  kTwoCopies,       // Two copies that move, with unacknowledged writes, corruption and restarts.
-  kStaleLayouts,    // Few copies that move or change their address while gateways are cut off, in a large fleet.
-  kSlowTakeovers,   // Gateways that depose each other while their writes are running on slow disks.
-  kDamagedBlocks,   // Restarts with corrupt or unreadable blocks, also on disks with a mirrored journal.
-  kRemovals,        // Servers are destroyed and removed soon after other faults.
-  kSilenceInMoves,  // The lasting faults start at the commit of a config of a move.
-  kSingleFailures,  // Long faults of one server, under which three gateways must serve every request.
-  kAbsentRacks,     // Restarts and staggered power losses while a rack stays down.
-  kSlowRepairs,     // Faults that interrupt a repair or a drain on slow, full disks.
-  kLostRacks,       // Servers or racks are destroyed and removed while others are silent.
-  kDeclarations,    // Restarts with another rack, name or declared resources.
-  kManyGateways,    // Four to six gateways that read one block.
-  kFailedWrites,    // Gateways crash with writes on servers that the next owner cannot reach.
-  kLostBlocks,      // The only intact copy of a block is silent, or no copy is intact.
-  kLateVolumes,     // A volume is created while voters are silent, just before most racks are destroyed.
+  kSmallGroups,       // Three voters that crash, lose their disks and are replaced, also while a pool is created.
+  kSmallMetadata,     // Pools that outgrow the metadata map of the smallest disks, and then lose servers.
+  kContention,        // Three gateways on one volume, with a stalled or slow disk.
+  kIdentities,        // New addresses, empty disks and changes of the copy count.
+  kLostVoters,        // Every voter of a pool is destroyed and removed.
+  kFormerVoters,      // Old disks of founders, and of voters whose fellow voters have been replaced.
+  kLargeFleet,        // Every process behaves as in a large fleet.
+  kSkew,              // Lasting traffic to few shards, which shifts grants.
+  kTwoCopies,         // Two copies that move, with unacknowledged writes, corruption and restarts.
+  kStaleLayouts,      // Few copies that move or change their address while gateways are cut off, in a large fleet.
+  kSlowTakeovers,     // Gateways that depose each other while their writes are running on slow disks.
+  kDamagedBlocks,     // Restarts with corrupt or unreadable blocks, also on disks with a mirrored journal.
+  kRemovals,          // Servers are destroyed and removed soon after other faults.
+  kSilenceInMoves,    // The lasting faults start at the commit of a config of a move.
+  kSingleFailures,    // Long faults of one server, under which three gateways must serve every request.
+  kAbsentRacks,       // Restarts and staggered power losses while a rack stays down.
+  kSlowRepairs,       // Faults that interrupt a repair or a drain on slow, full disks.
+  kLostRacks,         // Servers or racks are destroyed and removed while others are silent.
+  kDeclarations,      // Restarts with another rack, name or declared resources.
+  kManyGateways,      // Four to six gateways that read one block.
+  kFailedWrites,      // Gateways crash with writes on servers that the next owner cannot reach.
+  kLostBlocks,        // The only intact copy of a block is silent, or no copy is intact.
+  kLateVolumes,       // A volume is created while voters are silent, just before most racks are destroyed.
   kMistakenRemovals,  // Servers are removed while they serve gateways behind a long partition.
-  kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
+  kLargeVolumes,      // Shards with more extents than one listing or one fence reply holds.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.

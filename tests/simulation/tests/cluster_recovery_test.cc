@@ -4,6 +4,7 @@
 
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
+#include "base/server_ref.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -80,10 +81,17 @@ TEST_P(InterruptedRecovery, ContinuesUnderTheSamePlanId) {
   SimulatedServer& survivor = cluster_.get_server("server-0");
   TaskScope command;
   command.spawn([&]() -> Task<> { (co_await cluster_.get_admin().recover_cluster("", plan.plan_id())).IgnoreError(); });
-  const auto is_fenced = [&] { return survivor.get_instance()->get_membership().is_fenced(get_server_id(plan.lost_servers(0))); };
+  const auto is_fenced = [&] {
+    return survivor.get_instance()->get_membership().is_fenced(get_server_id(plan.lost_servers(0)));
+  };
   ASSERT_TRUE(cluster_.wait_until(is_fenced, 1min));
   // The last state of the recovery, after which nothing remains to be repeated.
-  std::ignore = cluster_.wait_until([&] { return cluster_.get_pool_layout(second_id_).shards().size() > 0 && cluster_.get_pool_layout(second_id_).shards(0).replicas_size() == 1; }, GetParam() * 1s);
+  std::ignore = cluster_.wait_until(
+      [&] {
+        return cluster_.get_pool_layout(second_id_).shards().size() > 0 &&
+               cluster_.get_pool_layout(second_id_).shards(0).replicas_size() == 1;
+      },
+      GetParam() * 1s);
   ASSERT_FALSE(command.is_empty());
   command.cancel_all();
   reboot_server(survivor);
@@ -112,8 +120,10 @@ TEST_P(LaterLoss, NeedsAPlanOfItsOwn) {
   {
     // An interrupted command leaves its plan on the servers.
     TaskScope command;
-    command.spawn([&]() -> Task<> { (co_await cluster.get_admin().recover_cluster("", plan.plan_id())).IgnoreError(); });
-    ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_pool_layout(pool_id).shards(0).has_lost_majority(); }, 2min, 0s));
+    command.spawn(
+        [&]() -> Task<> { (co_await cluster.get_admin().recover_cluster("", plan.plan_id())).IgnoreError(); });
+    ASSERT_TRUE(
+        cluster.wait_until([&] { return cluster.get_pool_layout(pool_id).shards(0).has_lost_majority(); }, 2min, 0s));
   }
   destroy_two_replicas();
   cluster.advance_time(5min);
@@ -178,7 +188,8 @@ TEST(RecoveryPlan, OmitsAChangeThatOnlyTheLostServersStored) {
   destroy_and_remove(cluster, {"server-1", "server-2"});
   cluster.advance_time(3min);
   const proto::RecoveryPlan plan = cluster.plan_recovery().value();
-  EXPECT_THAT(plan.pools().at(0).volumes(), testing::ElementsAre(testing::Property(&proto::VolumeStatus::name, kDefaultVolumeName)));
+  EXPECT_THAT(plan.pools().at(0).volumes(),
+              testing::ElementsAre(testing::Property(&proto::VolumeStatus::name, kDefaultVolumeName)));
   EXPECT_THAT(admin::list_plan_warnings(plan), testing::Contains(testing::HasSubstr("only the lost servers")));
   for (const char* name : {"server-1", "server-2"}) cluster.get_server(name).start();
   cluster.advance_time(30s);
@@ -200,7 +211,9 @@ TEST(RecoveryPlan, EndsTheWaitOfAnUnconfirmedVolumeDeletion) {
   cluster.advance_time(20s);
   const proto::PoolStatus pool = cluster.get_pool_status(pool_id);
   destroy_and_remove(cluster, {pool.members(0), pool.members(1)});
-  const auto delete_volume = [&] { return cluster.run_task(cluster.get_admin().delete_volume("db", kDefaultVolumeName, /*is_forced=*/true)); };
+  const auto delete_volume = [&] {
+    return cluster.run_task(cluster.get_admin().delete_volume("db", kDefaultVolumeName, /*is_forced=*/true));
+  };
   EXPECT_THAT(delete_volume(), has_error(StatusCode::kUnavailable, "fedpool cluster recover"));
   ASSERT_OK(cluster.recover());
   EXPECT_THAT(delete_volume(), has_error(StatusCode::kNotFound));

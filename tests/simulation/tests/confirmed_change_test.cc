@@ -142,7 +142,8 @@ TEST(VoterlessPool, KeepsItsNameUntilItsSilentMembersAreRemoved) {
   cluster.refresh_join_addresses();
   admin::AdminClient& admin = cluster.get_admin();
   ASSERT_OK(cluster.run_task(admin.remove_servers(voter_names)));
-  EXPECT_THAT(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)), has_error(StatusCode::kUnavailable, "fedpool cluster recover"));
+  EXPECT_THAT(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)),
+              has_error(StatusCode::kUnavailable, "fedpool cluster recover"));
   EXPECT_THAT(cluster.recover(), has_error(StatusCode::kFailedPrecondition, "restart or remove " + *member));
   ASSERT_OK(remove_and_recover(cluster, {*member}));
   cluster.advance_time(2min);

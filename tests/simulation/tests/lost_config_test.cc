@@ -8,7 +8,8 @@ namespace {
 using ServerSet = std::set<std::string>;
 
 // Removes the servers, after which the block must stay unreadable and the status must name the remedy.
-void remove_and_expect_outage(LoadedCluster& cluster, PoolId pool_id, const ServerSet& lost_names, uint64_t block_index = 0) {
+void remove_and_expect_outage(LoadedCluster& cluster, PoolId pool_id, const ServerSet& lost_names,
+                              uint64_t block_index = 0) {
   cluster.advance_time(10s);
   cluster.refresh_join_addresses();
   for (const std::string& name : lost_names) ASSERT_OK(cluster.remove_all_identities(name));
@@ -17,7 +18,8 @@ void remove_and_expect_outage(LoadedCluster& cluster, PoolId pool_id, const Serv
   EXPECT_EQ(cluster.find_manager(pool_id), nullptr);
   EXPECT_FALSE(cluster.read_block(pool_id, block_index, cluster.get_gateways().size() - 1).ok());
   const Result<proto::PoolStatus> status = cluster.run_task(cluster.get_admin().get_pool("db"));
-  EXPECT_THAT(status.ok() ? fmt::to_string(fmt::join(status->reasons(), "; ")) : get_message(status.status()), testing::HasSubstr("fedpool cluster recover"));
+  EXPECT_THAT(status.ok() ? fmt::to_string(fmt::join(status->reasons(), "; ")) : get_message(status.status()),
+              testing::HasSubstr("fedpool cluster recover"));
 }
 
 TEST(LostConfig, ShardThatNoSurvivorKnowsIsPlacedAnewOnlyUnderAPlan) {
@@ -50,7 +52,8 @@ TEST(LostConfig, ShardThatNoSurvivorKnowsIsPlacedAnewOnlyUnderAPlan) {
   remove_and_expect_outage(cluster, pool_id, lost_names, block_index);
   const proto::RecoveryPlan plan = cluster.plan_recovery().value();
   ASSERT_EQ(plan.pools_size(), 1);
-  EXPECT_EQ(std::ranges::count(plan.pools(0).shards(), lost_shard.shard_index(), &proto::ShardRecovery::shard_index), 1);
+  EXPECT_EQ(std::ranges::count(plan.pools(0).shards(), lost_shard.shard_index(), &proto::ShardRecovery::shard_index),
+            1);
   ASSERT_OK(cluster.confirm_recovery(plan));
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
   EXPECT_EQ(cluster.read_block(pool_id, block_index, 1).value_or(Block()), make_block(0));
@@ -245,7 +248,9 @@ TEST_P(MissedRepair, LeavesNoSurvivorThatServesEarlierData) {
   remove_and_expect_outage(cluster, pool_id, lost_names);
 }
 
-INSTANTIATE_TEST_SUITE_P(Holders, MissedRepair, testing::Values(HolderChange::kNone, HolderChange::kNewRack, HolderChange::kEmptyDisk, HolderChange::kLargeRack));
+INSTANTIATE_TEST_SUITE_P(Holders, MissedRepair,
+                         testing::Values(HolderChange::kNone, HolderChange::kNewRack, HolderChange::kEmptyDisk,
+                                         HolderChange::kLargeRack));
 
 }  // namespace
 }  // namespace fedpool::simulation

@@ -355,10 +355,10 @@ TEST(LostMajority, LossOfEveryReplicaIsReportedAndThePoolCanBeDeleted) {
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 2});
   const proto::PoolStatus initial = cluster.get_pool_status(pool_id);
   remove_servers(cluster, {initial.members().begin(), initial.members().end()});
-  EXPECT_TRUE(
-      wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool cluster recover", 10s));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool cluster recover", 10s));
   EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
-  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db")), has_error(absl::StatusCode::kFailedPrecondition, "fedpool cluster recover"));
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db")),
+              has_error(absl::StatusCode::kFailedPrecondition, "fedpool cluster recover"));
   ASSERT_OK(cluster.recover());
   cluster.advance_time(1min);
   EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
@@ -373,8 +373,10 @@ TEST(LostMajority, RecoveryFreesTheNameOfAPoolThatLostEveryServer) {
   for (const proto::ServerRef& voter : initial.voters()) victims.insert(voter.name());
   remove_servers(cluster, victims);
   cluster.advance_time(10s);
-  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)), has_error(absl::StatusCode::kUnavailable, "fedpool cluster recover"));
-  EXPECT_THAT(cluster.run_task(cluster.get_admin().get_pool("db"))->reasons(), testing::ElementsAre(testing::HasSubstr("fedpool cluster recover")));
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)),
+              has_error(absl::StatusCode::kUnavailable, "fedpool cluster recover"));
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().get_pool("db"))->reasons(),
+              testing::ElementsAre(testing::HasSubstr("fedpool cluster recover")));
   const proto::RecoveryPlan plan = cluster.plan_recovery().value();
   ASSERT_EQ(plan.pools_size(), 1);
   EXPECT_EQ(plan.pools(0).group().action(), proto::GroupRecovery::UNREGISTER);

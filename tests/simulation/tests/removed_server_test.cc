@@ -39,7 +39,8 @@ class RemovedReplicas : public testing::Test {
     cluster_.advance_time(20s);
     remove_servers(cluster_, replicas_);
     cluster_.advance_time(30s);
-    EXPECT_THAT(cluster_.run_task(cluster_.get_admin().get_pool("db"))->reasons(), testing::Contains(testing::HasSubstr("fedpool cluster recover")));
+    EXPECT_THAT(cluster_.run_task(cluster_.get_admin().get_pool("db"))->reasons(),
+                testing::Contains(testing::HasSubstr("fedpool cluster recover")));
     old_image_ = replicas_[0]->get_device().get_image();
     EXPECT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
   }
@@ -80,8 +81,8 @@ class RemovedReplicas : public testing::Test {
     return_servers();
     EXPECT_TRUE(wait_for_exits());
     for (const SimulatedServer* replica : replicas_) {
- if (replica->is_serving()) EXPECT_TRUE(replica->get_instance()->get_ledger().get_grants().empty());
-}
+      if (replica->is_serving()) EXPECT_TRUE(replica->get_instance()->get_ledger().get_grants().empty());
+    }
     EXPECT_TRUE(is_write_readable());
   }
 
@@ -215,7 +216,8 @@ TEST(RemovedMajority, LeavesNoSurvivorThatServesEarlierData) {
   const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
   const auto get_server = [&](const proto::ShardMember& member) { return &cluster.get_server(member.server().name()); };
   const std::vector<SimulatedServer*> removed{get_server(config.replicas(0)), get_server(config.replicas(1))};
-  cluster.get_network().isolate({&removed[0]->get_process(), &removed[1]->get_process(), &cluster.get_gateways().front().get_process()});
+  cluster.get_network().isolate(
+      {&removed[0]->get_process(), &removed[1]->get_process(), &cluster.get_gateways().front().get_process()});
   remove_servers(cluster, removed);
   cluster.advance_time(1min);
   EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(1));

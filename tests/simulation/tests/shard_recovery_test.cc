@@ -92,7 +92,6 @@ class ShardRecovery : public testing::Test {
     for (SimulatedServer* server : first_rack) server->start();
   }
 
-
   // Returns an empty block if the read fails.
   Block read_block() { return cluster_->read_block(pool_id_, 0).value_or(Block()); }
 
@@ -139,7 +138,8 @@ TEST_F(ShardRecovery, RecoveryWaitsForTheSilentHolderOfAWrite) {
   remove_servers({replicas_[0], replicas_[1]});
   EXPECT_EQ(read_block(), Block());
   EXPECT_TRUE(wait_until_unavailable(standby_->get_name()));
-  EXPECT_THAT(cluster_->recover(), has_error(absl::StatusCode::kFailedPrecondition, "restart or remove " + standby_->get_name()));
+  EXPECT_THAT(cluster_->recover(),
+              has_error(absl::StatusCode::kFailedPrecondition, "restart or remove " + standby_->get_name()));
   standby_->resume();
   ASSERT_OK(cluster_->recover());
   EXPECT_EQ(read_block(), make_block(2));

@@ -1,10 +1,10 @@
 #include "directory/cluster_init.h"
+#include "directory/cluster_record.h"
 #include "directory/directory.pb.h"
 #include "directory/directory_client.h"
 #include "directory/directory_service.h"
 #include "runtime/parallel.h"
 #include "unit/consensus/host_fleet.h"
-#include "directory/cluster_record.h"
 
 namespace fedpool::directory {
 namespace {
@@ -227,7 +227,11 @@ TEST_F(DirectoryTest, InitRecreatesOnlyTheDirectoryThatItNamesAsLost) {
   for (const auto& voter : cluster.directory_voters()) survivor.membership->remove_server(ServerId{voter.server_id()});
   simulation.advance_time(10s);
   EXPECT_FALSE(simulation.run_task(start_init({survivor.reference.address()})).value().is_new);
-  const InitResult result = simulation.run_task(initialize_cluster(client_process, *client_endpoint, {survivor.reference.address()}, get_directory_group_id(cluster))).value();
+  const InitResult result =
+      simulation
+          .run_task(initialize_cluster(client_process, *client_endpoint, {survivor.reference.address()},
+                                       get_directory_group_id(cluster)))
+          .value();
   EXPECT_TRUE(result.is_new);
   EXPECT_EQ(result.cluster.cluster_id(), cluster.cluster_id());
   EXPECT_OK(simulation.run_task(survivor_client.unregister_pool(PoolId{1})));

@@ -255,16 +255,16 @@ TEST(RemovedServersTest, KeepsEveryServerAndTransfersOnlyADifferingBucket) {
   RemovedServers complete;
   RemovedServers lagging;
   for (uint64_t number = 1; number <= kCount; ++number) {
-    complete.insert(ServerId{number});
-    if (number > 1) lagging.insert(ServerId{number});
+    complete.raise_state(ServerId{number}, RemovalState::kRemoved);
+    if (number > 1) lagging.raise_state(ServerId{number}, RemovalState::kRemoved);
   }
   proto::GossipState request;
   proto::GossipState response;
   lagging.write_request(request);
   complete.write_response(request, response);
   EXPECT_EQ(response.removed_servers_size(), 100);
-  for (const auto& entry : response.removed_servers()) lagging.insert(ServerId{entry.server_id()});
-  EXPECT_TRUE(lagging.contains(ServerId{1}));
+  for (const auto& entry : response.removed_servers()) lagging.raise_state(ServerId{entry.server_id()}, RemovalState::kRemoved);
+  EXPECT_EQ(lagging.get_state(ServerId{1}), RemovalState::kRemoved);
   EXPECT_EQ(lagging.get_checksum(), complete.get_checksum());
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <ranges>
+
 #include "base/log.h"
 #include "base/name_list.h"
 #include "base/names.h"
@@ -12,7 +14,6 @@
 #include "directory/cluster_record.h"
 #include "membership/membership.h"
 #include "runtime/paced_queries.h"
-#include <ranges>
 
 namespace fedpool::admin {
 namespace {
@@ -48,21 +49,6 @@ std::string format_server_names(const auto& servers) {
   std::set<std::string> names;
   for (const proto::ServerRef& server : servers) names.insert(server.name());
   return format_name_list(names, kMaxListedNameCount);
-}
-
-// Keeps the error only if it concerns a part of `confirmed`.
-Status check_blocked_parts(proto::RecoveryPlan plan, const proto::RecoveryPlan& confirmed,
-                           const pool::ClusterInspection& cluster) {
-  const auto is_unlisted = [&](const proto::BlockedRecovery& blocked) {
-    if (blocked.pool_name().empty()) return !confirmed.has_directory();
-    return std::ranges::none_of(confirmed.pools(), [&](const proto::PoolRecovery& pool) {
-      const auto entry = cluster.pools.find(PoolId{pool.pool_id()});
-      return entry != cluster.pools.end() && entry->second.entry.name() == blocked.pool_name();
-    });
-  };
-  auto& blocked = *plan.mutable_blocked();
-  blocked.erase(std::remove_if(blocked.begin(), blocked.end(), is_unlisted), blocked.end());
-  return check_blocked_recoveries(plan);
 }
 
 }  // namespace
@@ -137,8 +123,10 @@ void ClusterRecovery::add_server(const proto::InspectServerRequest::Response& re
   }
 }
 
-// A new member has no catalog yet, and so no name of its pool.
 bool ClusterRecovery::is_selected(const proto::PoolRef& pool) const {
+  if (is_executing_)
+    return std::ranges::count(confirmed_plan_->pools(), pool.pool_id(), &proto::PoolRecovery::pool_id) > 0;
+  // A new member has no catalog yet, and so no name of its pool.
   return !pool.name().empty() && (pool_name_.empty() || pool.name() == pool_name_);
 }
 
@@ -206,6 +194,7 @@ Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id
   co_await save_plan(std::move(scope));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_servers(*first_plan));
 
+  is_executing_ = true;
   // Each step starts from a new inspection, because the previous one changes who leads and what remains to be done.
   Status step_status;
   uint64_t remaining_plan_id = 0;
@@ -215,8 +204,11 @@ Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id
     FEDPOOL_CO_RETURN_IF_ERROR(plan.status());
     FEDPOOL_CO_RETURN_IF_ERROR(check_coverage(*plan));
     if (plan->plan_id() == 0) {
-      step_status = check_blocked_parts(*plan, *confirmed_plan_, cluster_);
-      if (!step_status.ok()) continue;
+      step_status = check_blocked_recoveries(*plan);
+      const auto is_listed = [&](const auto& blocked) {
+        return !blocked.pool_name().empty() || confirmed_plan_->has_directory();
+      };
+      if (std::ranges::any_of(plan->blocked(), is_listed)) continue;
       co_await save_plan({});
       co_return first_plan;
     }
@@ -331,7 +323,8 @@ Status check_blocked_recoveries(const proto::RecoveryPlan& plan) {
   return absl::FailedPreconditionError(
       fmt::format("{} cannot be recovered while servers that may hold a part of it are silent; restart or remove {}",
                   blocked.pool_name().empty() ? "the directory" : "pool " + blocked.pool_name(),
-                  format_name_list(std::vector(blocked.server_names().begin(), blocked.server_names().end()), kMaxListedNameCount)));
+                  format_name_list(std::vector(blocked.server_names().begin(), blocked.server_names().end()),
+                                   kMaxListedNameCount)));
 }
 
 }  // namespace fedpool::admin

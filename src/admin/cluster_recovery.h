@@ -52,6 +52,7 @@ class ClusterRecovery {
   std::string pool_name_;
   uint64_t plan_id_ = 0;
   std::optional<proto::RecoveryPlan> confirmed_plan_;
+  bool is_executing_ = false;  // Limits the inspections to the pools of confirmed_plan_.
 
   // Of the latest inspection.
   pool::ClusterInspection cluster_;

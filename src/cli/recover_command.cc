@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "admin/cluster_recovery.h"
 #include "base/credential_identity.h"
 #include "base/quantity.h"
 #include "cli/commands.h"
 #include "cli/session.h"
-#include <ranges>
 
 namespace fedpool::cli {
 namespace {

@@ -224,7 +224,9 @@ class DirectoryClient::Implementation {
       is_location_stale_ = absl::IsUnavailable(response.status());
       if (!is_location_stale_) co_return response;
       if (runtime_.get_time() + kPromptTimeout >= deadline) {
-        co_return absl::UnavailableError("the directory is unavailable: " + get_message(response.status()));
+        co_return absl::UnavailableError(
+            "the directory is unavailable: " + get_message(response.status()) +
+            "; if its voters are gone for good, run `fedpool server remove` and `fedpool cluster recover`");
       }
       co_await retry.wait(deadline - kPromptTimeout);
       FEDPOOL_CO_RETURN_IF_ERROR(co_await locate_directory());

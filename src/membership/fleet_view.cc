@@ -18,6 +18,7 @@ constexpr uint64_t kLargeClockJumpMs = 1000;
 constexpr uint64_t kRecentHeartbeatMs = 3000;
 // Several refutations.
 constexpr Duration kCloneTimeout = 40s;
+constexpr uint64_t kRemovedRecordLifetimeMs = 60'000;
 constexpr size_t kSavedSampleSize = 256;  // Over all other racks.
 
 }  // namespace
@@ -88,6 +89,26 @@ const ServerRecord* FleetView::find_record(ServerId server_id) const {
   return nullptr;
 }
 
+bool FleetView::is_listable(const ServerRecord& record) const {
+  const RemovalState state = cluster_.get_removed_servers().get_state(get_server_id(record));
+  if (!record.is_removed()) return state == RemovalState::kPresent;
+  return state != RemovalState::kFenced && record.offer().state() == proto::ServerOffer::DRAINING &&
+         get_time() < record.version() + kRemovedRecordLifetimeMs;
+}
+
+void FleetView::review_removed_servers() {
+  if (own_record_.is_removed() && get_time() >= own_record_.version() + kRemovedRecordLifetimeMs / 4) {
+    reissue_own_record(own_record_.version(), false);
+  }
+  std::vector<ServerId> expired_ids;
+  for (const auto& [name, rack] : racks_) {
+    for (const auto& [server_id, record] : rack.records) {
+      if (record.is_removed() && !is_listable(record)) expired_ids.push_back(server_id);
+    }
+  }
+  for (const ServerId server_id : expired_ids) erase_record(server_id);
+}
+
 bool FleetView::is_full(const Rack& rack) const {
   return rack.records.size() >= (&rack == &own_rack_ ? kMaxRackSize : get_sample_limit());
 }
@@ -121,7 +142,7 @@ void FleetView::set_liveness(ServerId server_id, ServerRecord::Liveness liveness
 
 void FleetView::reissue_own_record(uint64_t superseded_version, bool is_urgent) {
   own_record_.set_version(std::max(superseded_version + 1, get_time()));
-  if (cluster_.is_removed(get_own_id())) return;
+  if (!is_listable(own_record_)) return erase_record(get_own_id());
   store_record(own_rack_, own_record_);
   if (is_urgent) observer_.handle_record_change(own_record_, true);
 }
@@ -158,7 +179,12 @@ void FleetView::merge_record(const ServerRecord& record, Rotation rotation) {
     }
   }
   if (known != nullptr && is_newer_record(*known, record)) return;
-  if (!is_valid_record(record) || cluster_.is_removed(server_id)) return;
+  if (!is_valid_record(record)) return;
+  if (!is_listable(record)) {
+    // The drain has ended.
+    if (known != nullptr && record.is_removed() && server_id != get_own_id()) erase_record(server_id);
+    return;
+  }
   if (server_id == get_own_id()) return refute_record(record);
   if (known != nullptr && known->server().rack() != record.server().rack()) {
     if (record.version() == known->version()) return;
@@ -254,7 +280,7 @@ void FleetView::merge_heartbeats(const proto::GossipState& state) {
     const auto index =
         static_cast<int>(std::find(checksums.begin(), checksums.end(), rack.name_checksum) - checksums.begin());
     uint64_t age = index < checksums.size() ? std::min(state.heartbeat_ages(index), state.time()) : state.time();
-    if (&rack == sender_rack && !cluster_.is_removed(get_server_id(state.sender()))) age = 0;
+    if (&rack == sender_rack && is_listable(state.sender())) age = 0;
     rack.heartbeat_time = std::max(rack.heartbeat_time, state.time() - age);
     if (rack.heartbeat_time + kRecentHeartbeatMs > now) rack.missed_check_count = 0;
   }
@@ -300,9 +326,15 @@ size_t FleetView::get_saved_sample_limit() const {
 
 void FleetView::remove_server(ServerId server_id, RemovalState state) {
   if (!cluster_.add_removed(server_id, state)) return;
-  if (server_id == get_own_id())
-    log_error("this server was removed from the cluster; it can rejoin with an empty disk");
-  erase_record(server_id);
+  if (server_id == get_own_id()) {
+    if (!own_record_.is_removed())
+      log_error(
+          "this server was removed from the cluster; it exits once it is empty, and can rejoin with an empty disk");
+    own_record_.set_is_removed(true);
+    reissue_own_record(own_record_.version(), true);
+  } else if (const ServerRecord* record = find_record(server_id); record != nullptr && !is_listable(*record)) {
+    erase_record(server_id);
+  }
   observer_.handle_cluster_change();
 }
 

@@ -67,7 +67,7 @@ class FleetView {
   [[nodiscard]] const proto::ServerRecord& get_own_record() const { return own_record_; }
   [[nodiscard]] ServerId get_own_id() const { return get_server_id(own_record_); }
   [[nodiscard]] const std::string& get_own_rack_name() const { return own_record_.server().rack(); }
-  // Includes this server, unless it is removed.
+  // Includes this server, unless it is removed and does not drain.
   [[nodiscard]] const Rack& get_own_rack() const { return own_rack_; }
   [[nodiscard]] uint64_t get_rack_checksum() const;
   // Includes the own rack.
@@ -85,6 +85,8 @@ class FleetView {
   [[nodiscard]] size_t get_saved_sample_limit() const;
 
   void update_fleet_size();
+  // Call every few seconds. Renews the record of this server if it is removed, and drops the expired ones of others.
+  void review_removed_servers();
   void set_own_offer(const proto::ServerOffer& offer);
   // Records this server's own verdict on a server of its rack.
   void set_liveness(ServerId server_id, proto::ServerRecord::Liveness liveness);
@@ -112,6 +114,8 @@ class FleetView {
   void write_racks(proto::GossipState& state, size_t sample_limit, std::string_view whole_rack) const;
 
  private:
+  // A removed server stays listed only while it runs, drains, and so renews its record. Its peers can then find it.
+  [[nodiscard]] bool is_listable(const proto::ServerRecord& record) const;
   [[nodiscard]] bool is_full(const Rack& rack) const;
   Rack* find_or_add_rack(const std::string& name);
   void reissue_own_record(uint64_t superseded_version, bool is_urgent);

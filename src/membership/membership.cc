@@ -142,6 +142,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   void run_period() {
     period_timer_.start_at(runtime_.get_next_tick(kProtocolPeriod));
     if (++period_count_ % view_.get_periods_per_probe() == 0) {
+      view_.review_removed_servers();
       view_.update_fleet_size();
       detector_.run_period();
       synchronizer_.run_period();

@@ -53,7 +53,7 @@ class Membership {
   // address of a silent server. Fails with kNotFound, or with the error of the calls.
   virtual Task<Result<proto::ServerRecord>> locate_server(proto::ServerRef server) = 0;
 
-  // Drops a server from the view of every server, and keeps it out even if it still runs.
+  // Drops a server from the view of every server. If it still runs, it is listed again while it drains.
   virtual void remove_server(ServerId server_id) = 0;
   // Whether `server remove` has named the server. It may still run, so no quorum may depend on this.
   [[nodiscard]] virtual bool is_removed(ServerId server_id) const = 0;

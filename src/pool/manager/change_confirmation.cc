@@ -7,6 +7,7 @@
 
 #include "base/name_list.h"
 #include "base/test_hooks.h"
+#include "pool/manager/pool_status.h"
 #include "replication/write_history.h"
 #include "runtime/parallel.h"
 
@@ -83,8 +84,8 @@ Confirmation check_racks(const ManagerContext& context, const ServerIds& stored_
 Status check_majorities(const ManagerContext& context, const ServerIds& stored_ids) {
   const ServerNames names = find_missing_majorities(context, stored_ids);
   if (names.empty()) return absl::OkStatus();
-  return make_unconfirmed_error(context, "a majority of a shard has not stored it; restart or remove " +
-                                             format_name_list(names, kMaxListedNameCount));
+  return make_unconfirmed_error(context, fmt::format("a majority of a shard has not stored it; restart {} or, {}",
+                                                     format_name_list(names, kMaxListedNameCount), kRecoveryRemedy));
 }
 
 ServerIds select_members(const ManagerContext& context, const std::function<bool(const MemberView&)>& predicate) {
@@ -134,7 +135,7 @@ Task<ServerIds> poll_members(ManagerContext& context, uint64_t awaited_revision,
 Task<bool> are_all_replicas_stopped(const ManagerContext& context) {
   std::vector<Address> addresses;
   for (const auto& [server_id, member] : context.observations.members) {
-    if (member.peer.is_removed || member.peer.is_disk_lost) continue;
+    if (member.peer.is_fenced || member.peer.is_disk_lost) continue;
     if (!context.observations.shard_index.has_replica(server_id)) continue;
     if (!member.is_silent()) co_return false;
     addresses.push_back(member.peer.server.address());
@@ -198,9 +199,9 @@ Task<Status> check_deletion_quorum(ManagerContext& context) {
   const ServerNames names = find_missing_majorities(context, answered_ids);
   if (names.empty()) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(
-      fmt::format("a majority of a shard of pool {} does not answer, and could serve the deleted data; restart or "
-                  "remove {}, or delete with --force",
-                  context.state.get_header().name(), format_name_list(names, kMaxListedNameCount)));
+      fmt::format("a majority of a shard of pool {} does not answer, and could serve the deleted data; delete with "
+                  "--force, or restart {} or, {}",
+                  context.state.get_header().name(), format_name_list(names, kMaxListedNameCount), kRecoveryRemedy));
 }
 
 Task<Status> check_pool_deletion_quorum(ManagerContext& context) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/name_list.h"
+#include "pool/manager/pool_status.h"
 #include "pool/reconciler/salvage_rules.h"
 #include "replication/volume_layout.h"
 
@@ -100,9 +101,9 @@ std::string describe_hidden_blocks(const VolumeField& volumes, const Observation
   }
   if (blocks.is_empty()) return "";
   return fmt::format(
-      "reads fail where a failed write hides blocks, such as {}; restart or `fedpool server remove` the absent "
-      "servers, or overwrite those blocks",
-      blocks.format_ranges());
+      "reads fail where a failed write hides blocks, such as {}; overwrite those blocks, or restart the absent servers "
+      "or, {}",
+      blocks.format_ranges(), kRecoveryRemedy);
 }
 
 std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& state, const Observations& observations) {
@@ -151,10 +152,10 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
     reasons.push_back({proto::POOL_STATE_UNAVAILABLE, std::move(text)});
   }
   if (!hidden_blocks.is_empty()) {
-    reasons.push_back({proto::POOL_STATE_DEGRADED,
-                       fmt::format("a repair or move waits because a failed write hides {}; restart or `fedpool server "
-                                   "remove` the absent servers, or read or overwrite that range",
-                                   hidden_blocks.format_ranges())});
+    reasons.push_back(
+        {proto::POOL_STATE_DEGRADED, fmt::format("a repair or move waits because a failed write hides {}; read or "
+                                                 "overwrite that range, or restart the absent servers or, {}",
+                                                 hidden_blocks.format_ranges(), kRecoveryRemedy)});
   }
   return reasons;
 }

@@ -86,9 +86,14 @@ struct Problem {
     return silent_servers.empty() ? "" : "; the repair starts after the grace period";
   }
 
+  [[nodiscard]] const char* describe_recovery() const {
+    return lost_servers.empty() ? "" : "; `fedpool cluster recover` continues without removed servers";
+  }
+
   [[nodiscard]] std::string describe_quorum_remedy() const {
     if (silent_servers.empty() && lost_servers.empty()) return "";
-    if (!restarted_servers.empty()) return fmt::format("; if this lasts, {}", kConfirmationRemedy);
+    if (!restarted_servers.empty())
+      return fmt::format("; if this lasts, {}{}", kConfirmationRemedy, describe_recovery());
     if (!suspended_servers.empty())
       return "; restore the servers, or start the rebooted one at its former address and host, from its original disk";
     return fmt::format("; restore the servers or, {}", kRecoveryRemedy);
@@ -163,8 +168,9 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
   add_problem(problems.with_accepted_loss, proto::POOL_STATE_UNAVAILABLE,
               "have an accepted loss, and wait for a new replica; " + describe_growth(problems.with_accepted_loss));
   add_problem(problems.unconfirmed, proto::POOL_STATE_UNAVAILABLE,
-              fmt::format("cannot tell whether a rebooted server has an old disk: {}; {}",
-                          problems.unconfirmed.describe_servers(), kConfirmationRemedy));
+              fmt::format("cannot tell whether a rebooted server has an old disk: {}; {}{}",
+                          problems.unconfirmed.describe_servers(), kConfirmationRemedy,
+                          problems.unconfirmed.describe_recovery()));
   add_problem(problems.unreadable, proto::POOL_STATE_UNAVAILABLE,
               fmt::format("have no read quorum: {}{}", problems.unreadable.describe_servers(),
                           problems.unreadable.describe_quorum_remedy()));

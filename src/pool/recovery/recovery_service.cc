@@ -1,10 +1,11 @@
 #include "pool/recovery/recovery_service.h"
 
+#include <ranges>
+
 #include "pool/recovery/pool_rebuild.h"
 #include "rpc/method_set.h"
 #include "runtime/scoped_call.h"
 #include "runtime/timeout.h"
-#include <ranges>
 
 namespace fedpool::pool {
 namespace {

@@ -75,10 +75,17 @@ void SimulatedCluster::wait_for_servers(absl::FunctionRef<bool(const membership:
   }
 }
 
+void SimulatedCluster::retire_server(SimulatedServer& server) {
+  server.crash();
+  retired_servers_.insert(&server);
+  refresh_join_addresses();
+}
+
 void SimulatedCluster::refresh_join_addresses() {
-  join_addresses_.resize(std::min(servers_.size(), kMaxJoinAddresses));
-  for (size_t index = 0; index < join_addresses_.size(); ++index) {
-    join_addresses_[index] = servers_[index].get_options().listen_address;
+  join_addresses_.clear();
+  for (SimulatedServer& server : servers_) {
+    if (join_addresses_.size() < kMaxJoinAddresses && !retired_servers_.contains(&server))
+      join_addresses_.push_back(server.get_options().listen_address);
   }
   admin_.emplace(admin_process_, *admin_endpoint_, join_addresses_);
 }

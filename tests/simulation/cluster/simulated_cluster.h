@@ -62,6 +62,8 @@ class SimulatedCluster {
 
   // Gives the present addresses of the servers to processes that are added later, and to a new get_admin().
   void refresh_join_addresses();
+  // Stops the server, and omits it from the join addresses.
+  void retire_server(SimulatedServer& server);
 
   // Both start the process and return at once.
   SimulatedServer& add_server(const std::string& rack);
@@ -110,6 +112,7 @@ class SimulatedCluster {
   Simulation simulation_;
   rpc::ClusterSecret secret_;
   std::vector<Address> join_addresses_;
+  std::set<const SimulatedServer*> retired_servers_;
   LogMonitor log_monitor_;
   std::deque<SimulatedServer> servers_;
   absl::flat_hash_map<std::string, SimulatedServer*> server_by_name_;

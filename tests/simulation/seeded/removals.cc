@@ -1,5 +1,6 @@
 #include "simulation/seeded/removals.h"
 
+#include "admin/json_views.h"
 #include "base/check.h"
 #include "base/log.h"
 #include "base/server_ref.h"
@@ -75,9 +76,8 @@ Status retire_removed_servers(RunContext& context) {
     }
     FEDPOOL_COVER("lasting.removed_server_exited");
     log_info("the removed {} exits", server->get_name());
-    server->crash();
+    cluster.retire_server(*server);
     context.removed_server_names.insert(server->get_name());
-    cluster.refresh_join_addresses();
   }
   if (remaining_ids.empty()) return absl::OkStatus();
   cluster.run_task(send_removals(context, remaining_ids));
@@ -97,7 +97,7 @@ void confirm_intact_disks(RunContext& context) {
 void run_recovery(RunContext& context) {
   context.cluster.refresh_join_addresses();
   const Result<proto::RecoveryPlan> plan = context.cluster.plan_recovery();
-  log_info("recovery plan: {}", plan.ok() ? plan->ShortDebugString() : plan.status().ToString());
+  log_info("recovery plan: {}", plan.ok() ? admin::make_json(*plan).dump() : plan.status().ToString());
   if (!plan.ok() || plan->plan_id() == 0) return;
   for (const proto::ServerRef& lost : plan->lost_servers()) {
     const SimulatedServer& server = context.control_plane.get_server(lost);

@@ -2,9 +2,9 @@
 
 #include "admin/cluster_recovery.h"
 
+#include "base/server_ref.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
-#include "base/server_ref.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -111,7 +111,7 @@ TEST_P(LaterLoss, NeedsAPlanOfItsOwn) {
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
   ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
   const auto destroy_two_replicas = [&] {
-    ASSERT_OK(cluster.wait_until_settled());
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 2min));
     const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
     destroy_and_remove(cluster, {config.replicas(0).server().name(), config.replicas(1).server().name()});
   };

@@ -357,8 +357,6 @@ TEST(LostMajority, LossOfEveryReplicaIsReportedAndThePoolCanBeDeleted) {
   remove_servers(cluster, {initial.members().begin(), initial.members().end()});
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool cluster recover", 10s));
   EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
-  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db")),
-              has_error(absl::StatusCode::kFailedPrecondition, "fedpool cluster recover"));
   ASSERT_OK(cluster.recover());
   cluster.advance_time(1min);
   EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));

@@ -165,6 +165,16 @@ class RemovedVoterMajority : public RemovedReplicas {
   explicit RemovedVoterMajority(uint32_t copy_count = 3) : RemovedReplicas(copy_count, 5) {}
 };
 
+TEST_F(RemovedVoterMajority, IsCopiedAfterRestartsAtNewAddresses) {
+  cluster_.get_network().heal_all();
+  for (SimulatedServer* server : replicas_) {
+    server->get_options().listen_address = server->get_name() + ":7001";
+    restart_server(*server);
+  }
+  cluster_.advance_time(1s);
+  expect_repair();
+}
+
 TEST_F(RemovedVoterMajority, IsCopiedIfItHasNotMovedTheShard) { expect_repair(); }
 
 TEST_F(RemovedVoterMajority, IsCopiedAfterItHasMovedTheShard) {

@@ -96,7 +96,16 @@ class ShardRecovery : public testing::Test {
   Block read_block() { return cluster_->read_block(pool_id_, 0).value_or(Block()); }
 
   testing::AssertionResult wait_until_unavailable(const std::string& reason_part) {
-    return wait_for_state(*cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, reason_part, 30s);
+    // The removed servers may have been half of the voters, so that no manager answers.
+    std::string reasons;
+    for (int second = 0; second < 30; ++second, cluster_->advance_time(1s)) {
+      const proto::PoolStatus status =
+          cluster_->run_task(cluster_->get_admin().get_pool("db")).value_or(proto::PoolStatus());
+      reasons = fmt::to_string(fmt::join(status.reasons(), " | "));
+      if (status.state() == proto::POOL_STATE_UNAVAILABLE && reasons.find(reason_part) != std::string::npos)
+        return testing::AssertionSuccess();
+    }
+    return testing::AssertionFailure() << "reasons: " << reasons;
   }
 
   std::unique_ptr<LoadedCluster> cluster_;

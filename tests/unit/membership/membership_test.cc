@@ -195,6 +195,45 @@ TEST_P(MembershipTest, RemovedServersFromBothSidesOfPartitionAreMerged) {
   EXPECT_TRUE(wait_for_server_count(10));
 }
 
+// Release 0.4.1 may have changed quorums after a removal, so its removed servers must stay out of every group.
+TEST_P(MembershipTest, StoredRemovalOfRelease041IsAFenceAndALaterRemovalIsNot) {
+  start_fleet(6, 3);
+  const uint64_t former_id = to_number(servers[4].get_id());
+  // Field 1 of a RemovedBucket, packed.
+  std::string bucket = "\x0a\x08";
+  bucket.append(reinterpret_cast<const char*>(&former_id), sizeof(former_id));
+  const std::string key = fmt::format("membership/removed/{}", former_id % RemovedServers::kBucketCount);
+  ASSERT_OK(simulation.run_task(servers[0].metadata.commit_metadata({{key, bucket}})));
+  servers[0].power_off();
+  servers[0].start_process();
+  servers[1].membership->remove_server(servers[5].get_id());
+  const auto has_both_states = [&](const auto& server) {
+    return server.membership->is_fenced(servers[4].get_id()) && server.membership->is_removed(servers[5].get_id()) &&
+           !server.membership->is_fenced(servers[5].get_id());
+  };
+  ASSERT_TRUE(wait_for_all(has_both_states));
+  simulation.advance_time(30s);
+  simulation.get_network().isolate({&servers[2].process});
+  servers[2].power_off();
+  servers[2].start_process();
+  EXPECT_TRUE(has_both_states(servers[2]));
+}
+
+TEST_P(MembershipTest, RemovedServerIsListedOnlyWhileItRunsAndDrains) {
+  start_fleet(6, 3);
+  servers[0].membership->remove_server(servers[5].get_id());
+  ASSERT_TRUE(wait_for_server_count(5));
+  proto::ServerOffer offer = servers[5].options.offer;
+  offer.set_state(proto::ServerOffer::DRAINING);
+  servers[5].membership->publish_offer(offer);
+  simulation.advance_time(5min);
+  for (const GossipServer& server : servers) EXPECT_TRUE(server.membership->find_server(servers[5].get_id()));
+  const ServerId server_id = servers[5].get_id();
+  servers[5].power_off();
+  simulation.advance_time(70s);
+  for (size_t index = 0; index < 5; ++index) EXPECT_FALSE(servers[index].membership->find_server(server_id));
+}
+
 TEST_P(MembershipTest, SamplingAppliesFiltersAndWeights) {
   start_fleet(6, 3);
   proto::ServerOffer offer = servers[1].options.offer;
@@ -263,7 +302,8 @@ TEST(RemovedServersTest, KeepsEveryServerAndTransfersOnlyADifferingBucket) {
   lagging.write_request(request);
   complete.write_response(request, response);
   EXPECT_EQ(response.removed_servers_size(), 100);
-  for (const auto& entry : response.removed_servers()) lagging.raise_state(ServerId{entry.server_id()}, RemovalState::kRemoved);
+  for (const auto& entry : response.removed_servers())
+    lagging.raise_state(ServerId{entry.server_id()}, RemovalState::kRemoved);
   EXPECT_EQ(lagging.get_state(ServerId{1}), RemovalState::kRemoved);
   EXPECT_EQ(lagging.get_checksum(), complete.get_checksum());
 }

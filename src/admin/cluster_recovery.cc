@@ -178,6 +178,7 @@ Task<> ClusterRecovery::find_removed_servers() {
 }
 
 Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id) {
+  if (plan_id == 0) co_return absl::InvalidArgumentError("plan_id must not be 0");
   plan_id_ = plan_id;
   const Result<proto::RecoveryPlan> first_plan = co_await make_plan();
   FEDPOOL_CO_RETURN_IF_ERROR(first_plan.status());

@@ -6,7 +6,7 @@
 #include "membership/gateway_access.h"
 #include "pool/recovery.pb.h"
 #include "rpc/endpoint.h"
-#include "server/disk_witness.pb.h"
+#include "server/rollback_detector.pb.h"
 #include "server/server.pb.h"
 
 namespace fedpool::server {

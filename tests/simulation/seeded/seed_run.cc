@@ -139,7 +139,7 @@ class SeedRun {
 
   void run_permitted_operator_step() {
     const OperatorStep step = find_permitted_operator_step(context_);
-    if (step >= OperatorStep::kConfirmation) confirm_intact_disks(context_);
+    if (step >= OperatorStep::kConfirmation && !context_.scenario.trusts_host_records) confirm_intact_disks(context_);
     if (step >= OperatorStep::kRemoval) remove_lost_disks();
     if (step >= OperatorStep::kRemoval || !context_.removed_server_names.empty()) run_recovery(context_);
   }

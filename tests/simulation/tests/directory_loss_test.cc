@@ -90,8 +90,7 @@ TEST_F(LostDirectory, KeepsTheNameOfAPoolWhoseServersAreSilent) {
   EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(7));
 
   // A later leader waits for no server.
-  const consensus::GroupId group_id{to_number(cluster.get_directory_group_id()) + 1};
-  cluster.find_leader(group_id)->crash();
+  cluster.find_leader(cluster.get_directory_group_id())->crash();
   cluster.advance_time(30s);
   EXPECT_OK(create_pool("other"));
 }

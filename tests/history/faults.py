@@ -8,13 +8,14 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass, field, replace
 
+from harness.pools import recover_cluster
 from harness.waiting import wait_for_manager, wait_until
 from history.cluster import Gateway, NetworkedFleet
 from scenario.actions import Actions
 from scenario.fleet import Server
 
 HANDOVER_TIMEOUT_S = 1
-# Exceeds the grace period, and the time to rebuild a group.
+# Exceeds the grace period.
 REPAIR_START_TIMEOUT_S = 9
 
 Host = Server | Gateway
@@ -168,14 +169,16 @@ class Faults:
         with self._apply_actions(servers, self._actions.kill, self._actions.restart_empty) as impact:
             yield impact
             self._remove_servers(servers)
+            recover_cluster(self._fleet.cli, is_required=False)
 
     @contextmanager
     def remove_all_but_one_copy(self) -> Iterator[Impact]:
-        """A removal must not lower the number of racks that a write needs."""
+        """Neither a removal nor a recovery may lower the number of racks that a write needs."""
         servers = self._draw_racks(min(pool.copies for pool in self._scenario.pools.values()) - 1)
         with self._apply_actions(servers, self._actions.kill, self._actions.restart_empty) as impact:
             self._remove_servers(servers)
             time.sleep(REPAIR_START_TIMEOUT_S)
+            recover_cluster(self._fleet.cli, is_required=False)
             yield impact
 
     # Moves.

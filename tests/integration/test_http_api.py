@@ -86,7 +86,8 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     }
     assert api.send_request("PUT", "pools/db", TARGET, expected_status=201) == {"outcome": "created"}
     assert api.send_request("PUT", "pools/db", TARGET) == {"outcome": "already_exists"}
-    api.send_request("POST", "pools/db/accept-loss", expected_status=409)
+    assert api.send_request("GET", "cluster/recovery?pool=db")["plan_id"] is None
+    api.send_request("POST", "cluster/recovery/0123456789abcdef", expected_status=409)
     api.send_request("PUT", "pools/db", TARGET | {"iops": 1}, expected_status=409)
     assert api.send_request("PATCH", "pools/db", {"iops": 400}) == TARGET | {
         "iops": 400,
@@ -120,8 +121,15 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
         assert api.send_request("GET", "servers/server-7/drain")["draining"] == is_draining
     cluster.kill_processes("server-7")
     api.send_request("DELETE", "servers/server-7", expected_status=204)
-    # Its success needs a pool that has lost data.
-    assert api.untested_operations == {("post", "/api/v1/pools/{pool}/accept-loss")}
+
+    cluster.create_volume("single", "1MiB", copies=1)
+    [member] = cluster.wait_for_healthy_pool("single")["members"]
+    cluster.kill_processes(member)
+    wait_until(lambda: cluster.cli.run("server", "remove", member), f"the removal of {member}")
+    plan_id = wait_until(lambda: api.send_request("GET", "cluster/recovery")["plan_id"], "a plan")
+    [pool] = api.send_request("POST", f"cluster/recovery/{plan_id}")["pools"]
+    assert pool["shards"][0]["may_lack_writes"]
+    assert not api.untested_operations
 
 
 def test_every_operation_requires_a_sufficient_token(api: ApiClient, cluster: LocalCluster) -> None:

@@ -13,6 +13,7 @@ import pytest
 from background_load import run_background_load
 from harness.local_cluster import LocalCluster
 from harness.logs import wait_for_log_text
+from harness.pools import recover_cluster
 from harness.waiting import wait_until
 
 MIB = 1 << 20
@@ -58,7 +59,7 @@ def test_new_gateway_reads_without_manager_pool_quorum_or_directory(start_cluste
 
 
 @pytest.mark.parametrize("is_standby_lost", [False, True])
-def test_server_remove_recovers_shards_and_groups_without_a_majority(
+def test_cluster_recover_rebuilds_shards_and_groups_without_a_majority(
     start_cluster: Callable[..., LocalCluster], is_standby_lost: bool
 ) -> None:
     cluster = start_cluster(8, 8)
@@ -74,10 +75,8 @@ def test_server_remove_recovers_shards_and_groups_without_a_majority(
         cluster.cli.environment["FEDPOOL_JOIN"] = ",".join(addresses)
     cluster.kill_processes(*lost_servers)
     cluster.cli.run("server", "remove", *lost_servers)
-    # A majority of the voters may have moved the shard among the lost servers.
-    if is_standby_lost or 2 * len(set(lost_servers) & set(pool["voters"])) > len(pool["voters"]):
-        wait_until(lambda: "pool accept-loss" in "".join(cluster.cli.get_pool("db")["reasons"]), "a reported loss")
-        cluster.cli.run("pool", "accept-loss", "db")
+    [planned_pool] = recover_cluster(cluster.cli)["pools"]
+    assert planned_pool["shards"][0]["may_lack_writes"] == is_standby_lost
     cluster.wait_for_healthy_pool("db", *lost_servers)
     connection = connect_volume(uri)
     assert connection.pread(MIB, 0) == data
@@ -147,6 +146,7 @@ def test_scrub_repairs_blocks_that_no_tenant_reads(start_cluster: Callable[..., 
     wait_until(lambda: list_repaired_blocks() == block_indices, f"the repair of block_indices={block_indices}")
     cluster.kill_processes("server-1", "server-2")
     cluster.cli.run("server", "remove", "server-1", "server-2")
+    recover_cluster(cluster.cli)
     wait_until(lambda: cluster.cli.get_pool("db")["members"] == ["server-0"], "server-0 to hold the only copy")
     assert connect_volume(uri).pread(MIB, 0) == data
 

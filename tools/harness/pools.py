@@ -40,3 +40,15 @@ def wait_for_pool_state(cli: Cli, pool_name: str, *states: str, timeout_s: float
         return pool
 
     return wait_until(get_pool_in_state, f"pool {pool_name} to be {' or '.join(states)}", timeout_s)
+
+
+def recover_cluster(cli: Cli, is_required: bool = True) -> JsonObject:
+    """Plan and confirm `cluster recover`, and return the plan. If `is_required`, wait until it is not empty."""
+
+    def execute_plan() -> JsonObject | None:
+        plan: JsonObject = cli.run_json("cluster", "recover")
+        if plan["plan_id"]:
+            cli.run("cluster", "recover", "--confirm", plan["plan_id"])
+        return plan if plan["plan_id"] or not is_required else None
+
+    return wait_until(execute_plan, "cluster recover")

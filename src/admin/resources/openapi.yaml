@@ -31,6 +31,24 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster/recovery:
+    parameters: [{$ref: "#/components/parameters/recoveredPool"}]
+    get:
+      operationId: planRecovery
+      summary: Plan the recovery of what cannot continue without removed servers or old disks. Changes nothing.
+      responses:
+        "200": {$ref: "#/components/responses/RecoveryPlan"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster/recovery/{plan_id}:
+    parameters:
+      - {name: plan_id, in: path, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
+      - {$ref: "#/components/parameters/recoveredPool"}
+    post:
+      operationId: confirmRecovery
+      summary: Fence the lost servers of a plan, and rebuild from all others. Cannot be undone; can be repeated.
+      responses:
+        "200": {$ref: "#/components/responses/RecoveryPlan"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/servers:
     get:
       operationId: listServers
@@ -53,7 +71,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeServer
-      summary: Declare that a server and its disk are permanently gone. Refuses one that runs and is not drained.
+      summary: Replace the replicas and votes of a server for good. Changes no quorum. Refuses one that runs and is not drained.
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -201,14 +219,6 @@ paths:
           description: Success.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Event"}}}}
         default: {$ref: "#/components/responses/Error"}
-  /api/v1/pools/{pool}/accept-loss:
-    parameters: [{$ref: "#/components/parameters/pool"}]
-    post:
-      operationId: acceptLoss
-      summary: Give up the writes that only removed servers or old disks held, so that their shards serve again.
-      responses:
-        "204": {description: Done.}
-        default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}/slo:
     parameters: [{$ref: "#/components/parameters/pool"}]
     get:
@@ -347,7 +357,15 @@ components:
       schema: {type: integer, minimum: 1}
     after: {name: after, in: query, description: List only later names., schema: {$ref: "#/components/schemas/Name"}}
     label: {name: label, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    recoveredPool:
+      name: pool
+      in: query
+      description: Limit the plan to this pool and the directory.
+      schema: {$ref: "#/components/schemas/Name"}
   responses:
+    RecoveryPlan:
+      description: Success.
+      content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryPlan"}}}
     Creation:
       description: 201 if the object was created; 200 if it exists with the same parameters, or a dry run found room.
       content: {application/json: {schema: {$ref: "#/components/schemas/Creation"}}}
@@ -567,6 +585,57 @@ components:
         largest_rack_loss: {$ref: "#/components/schemas/RackLoss"}
         racks: {type: array, items: {$ref: "#/components/schemas/Rack"}}
         pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
+    ServerRefs:
+      type: array
+      items:
+        type: object
+        required: [name, rack, id]
+        properties: {name: {type: string}, rack: {type: string}, id: {type: string}}
+    GroupRecovery:
+      type: object
+      nullable: true
+      required: [action, lost_voters, remaining_voters]
+      properties:
+        action: {enum: [rebuild, recreate, merge_layout, unregister]}
+        lost_voters: {$ref: "#/components/schemas/ServerRefs"}
+        remaining_voters: {$ref: "#/components/schemas/ServerRefs"}
+    ShardRecovery:
+      type: object
+      required: [index, lost_members, remaining_members, may_lack_writes]
+      properties:
+        index: {type: integer}
+        lost_members: {$ref: "#/components/schemas/ServerRefs"}
+        remaining_members: {$ref: "#/components/schemas/ServerRefs"}
+        may_lack_writes: {type: boolean, description: The lost members may be the only holders of acknowledged writes.}
+    PoolRecovery:
+      type: object
+      description: The target, volumes and credentials are those that the pool has afterwards.
+      required: [name, group, shards, target, volumes, credentials]
+      properties:
+        name: {type: string}
+        group: {$ref: "#/components/schemas/GroupRecovery"}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardRecovery"}}
+        target: {type: object, nullable: true, description: "A Target, or null if the pool is deleted."}
+        volumes: {type: array, items: {$ref: "#/components/schemas/Volume"}}
+        credentials: {$ref: "#/components/schemas/Strings"}
+    BlockedRecovery:
+      type: object
+      description: A pool, or with null the directory, that is left out until these servers answer or are removed.
+      required: [pool, servers]
+      properties:
+        pool: {type: string, nullable: true}
+        servers: {$ref: "#/components/schemas/Strings"}
+    RecoveryPlan:
+      type: object
+      required: [plan_id, lost_servers, directory, pools, blocked, silent_servers, warnings]
+      properties:
+        plan_id: {type: string, nullable: true, description: Null if there is nothing to execute.}
+        lost_servers: {$ref: "#/components/schemas/ServerRefs"}
+        directory: {$ref: "#/components/schemas/GroupRecovery"}
+        pools: {type: array, items: {$ref: "#/components/schemas/PoolRecovery"}}
+        blocked: {type: array, items: {$ref: "#/components/schemas/BlockedRecovery"}}
+        silent_servers: {$ref: "#/components/schemas/ServerRefs"}
+        warnings: {$ref: "#/components/schemas/Strings"}
     Bid:
       type: object
       required: [server, price, won]

@@ -196,6 +196,19 @@ TEST(RecoveryPlan, OmitsAChangeThatOnlyTheLostServersStored) {
   EXPECT_EQ(cluster.run_task(cluster.get_admin().list_volumes("db")).value().size(), 2);
 }
 
+TEST(RecoveryPlan, ReportsNoLostWritesBecauseOfAnUnrelatedRemovalInAThirdRack) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  const std::string unrelated_name = cluster.add_server("rack-0").get_name();
+  cluster.advance_time(10s);
+  destroy_and_remove(cluster, {"server-1", "server-2", unrelated_name});
+  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
+  EXPECT_FALSE(plan.pools().at(0).shards().at(0).may_lack_writes());
+  ASSERT_OK(cluster.confirm_recovery(plan));
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
+}
+
 TEST(RecoveryPlan, IsEmptyWhileRepairsNeedNoOperator) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});

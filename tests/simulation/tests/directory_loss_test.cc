@@ -95,6 +95,26 @@ TEST_F(LostDirectory, KeepsTheNameOfAPoolWhoseServersAreSilent) {
   EXPECT_OK(create_pool("other"));
 }
 
+// The silent server keeps the new directory from learning every name.
+TEST_F(LostDirectory, ListsNoDeletedPoolForAMemberThatHasMissedTheDeletion) {
+  SimulatedServer& unrelated_server = cluster.add_server("rack-0");
+  cluster.advance_time(10s);
+  unrelated_server.crash();
+  remove_directory_voters();
+  ASSERT_OK(recover_directory());
+  cluster.advance_time(2min);
+  SimulatedServer& member = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
+  member.crash();
+  cluster.advance_time(5s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)));
+  cluster.advance_time(8s);
+  member.start();
+  for (int step = 0; step < 150; ++step) {
+    cluster.advance_time(200ms);
+    ASSERT_THAT(cluster.run_task(cluster.get_admin().list_pools()).value(), testing::IsEmpty());
+  }
+}
+
 TEST_F(LostDirectory, KeepsTheNameOfAPoolThatHasYetToRegister) {
   remove_directory_voters();
   ASSERT_OK(recover_directory());

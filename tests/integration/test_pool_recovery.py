@@ -29,12 +29,12 @@ def sum_granted_bytes(cluster: LocalCluster) -> int:
     return sum(server["granted"]["capacity_bytes"] for server in cluster.cli.list_servers().values())
 
 
-def corrupt_blocks(cluster: LocalCluster, data: bytes, block_indices: set[int]) -> None:
-    """Change one byte in each of these blocks of `data`, on the disk of server-0."""
-    with cluster.get_device_path("server-0").open("r+b") as file, mmap.mmap(file.fileno(), 0) as device:
+def corrupt_blocks(cluster: LocalCluster, data: bytes, block_indices: set[int], name: str = "server-0") -> None:
+    """Change one byte in each of these blocks of `data`, on the disk of the server `name`."""
+    with cluster.get_device_path(name).open("r+b") as file, mmap.mmap(file.fileno(), 0) as device:
         for block_index in block_indices:
             offset = device.find(data[4096 * block_index :][:4096])
-            assert offset >= 0, f"block_index={block_index} is not on server-0"
+            assert offset >= 0, f"block_index={block_index} is not on {name}"
             device[offset] ^= 0xFF
         device.flush()
 
@@ -149,6 +149,24 @@ def test_scrub_repairs_blocks_that_no_tenant_reads(start_cluster: Callable[..., 
     recover_cluster(cluster.cli)
     wait_until(lambda: cluster.cli.get_pool("db")["members"] == ["server-0"], "server-0 to hold the only copy")
     assert connect_volume(uri).pread(MIB, 0) == data
+
+
+def test_repair_ends_although_the_last_write_has_no_intact_copy(start_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = start_cluster(6, 6)
+    uri, data = cluster.create_volume("db", "1MiB", copies=2), os.urandom(8192)
+    lost_name, corrupt_name = cluster.wait_for_healthy_pool("db")["members"]
+    connection = connect_volume(uri)
+    connection.pwrite(data[:4096], 0)
+    connection.pwrite(data[4096:], 4096)
+    cluster.kill_processes("gateway", lost_name)
+    corrupt_blocks(cluster, data, {1}, corrupt_name)
+    wait_until(lambda: cluster.cli.run("server", "remove", lost_name), f"the removal of {lost_name}")
+
+    def is_repaired() -> bool:
+        recover_cluster(cluster.cli, is_required=False)
+        return lost_name not in cluster.cli.get_pool("db")["members"]
+
+    wait_until(is_repaired, "the repair")
 
 
 def test_corrupt_only_copy_is_an_error_until_it_is_overwritten(start_cluster: Callable[..., LocalCluster]) -> None:

@@ -118,8 +118,7 @@ void ClusterRecovery::add_server(const proto::InspectServerRequest::Response& re
     if (!is_selected(pool)) continue;
     pool::PoolInspection& inspection = cluster_.pools[PoolId{pool.pool_id()}];
     if (inspection.entry.name().empty()) inspection.entry = pool;
-    if (inspection.holders.empty() || !FEDPOOL_PLANTED_BUG("pool.collect_only_from_roster"))
-      inspection.holders.push_back(server);
+    inspection.holders.push_back(server);
   }
 }
 
@@ -155,6 +154,7 @@ Task<> ClusterRecovery::inspect_pools() {
     });
     pool.state.reset();
     if (pool.holders.empty()) co_return;
+    if (FEDPOOL_PLANTED_BUG("pool.collect_only_from_roster")) pool.holders.resize(1);
     proto::InspectPoolRequest request;
     request.set_pool_id(pool.entry.pool_id());
     request.mutable_holders()->Assign(pool.holders.begin(), pool.holders.end());
@@ -185,7 +185,7 @@ Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id
   if (first_plan->plan_id() == plan_id) confirmed_plan_ = *first_plan;
   const auto check_coverage = [&](const proto::RecoveryPlan& plan) {
     if (confirmed_plan_ && pool::is_plan_covered(plan, *confirmed_plan_)) return absl::OkStatus();
-    return absl::FailedPreconditionError(fmt::format(
+return absl::FailedPreconditionError(fmt::format(
         "the plan {} does not match the state of the cluster; run `fedpool cluster recover` for the present one",
         format_plan_id(plan_id)));
   };

@@ -76,7 +76,8 @@ class Planner {
       for (const proto::ServerRef& voter : group.replicas.empty() ? group.published_voters : list_config_voters(group))
         await_unless_settled(voter);
     }
-    describe_pool(pool, state.layout(), recovery);
+    recovery.set_is_deleted(state.is_deleted());
+ describe_pool(pool, state.layout(), recovery);
     return recovery;
   }
 
@@ -233,6 +234,8 @@ bool is_pool_covered(const proto::PoolRecovery& pool, const proto::PoolRecovery&
   const auto is_unregistered = [](const proto::PoolRecovery& recovery) {
     return recovery.group().action() == GroupRecovery::UNREGISTER;
   };
+  // A holder may learn of a deletion only from the rebuilt directory.
+  if (is_unregistered(pool) && pool.is_deleted()) return true;
   return (!pool.has_group() || confirmed.has_group()) && is_unregistered(pool) == is_unregistered(confirmed) &&
          std::ranges::all_of(pool.shards(), [&](const proto::ShardRecovery& shard) {
            return std::ranges::count(confirmed.shards(), shard.shard_index(), &proto::ShardRecovery::shard_index) > 0;

@@ -200,6 +200,8 @@ TEST(RecoveryPlan, ReportsNoLostWritesBecauseOfAnUnrelatedRemovalInAThirdRack) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
   ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  cluster.add_server("rack-0");  // Becomes the standby.
+  cluster.advance_time(30s);
   const std::string unrelated_name = cluster.add_server("rack-0").get_name();
   cluster.advance_time(10s);
   destroy_and_remove(cluster, {"server-1", "server-2", unrelated_name});

@@ -185,7 +185,7 @@ Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id
   if (first_plan->plan_id() == plan_id) confirmed_plan_ = *first_plan;
   const auto check_coverage = [&](const proto::RecoveryPlan& plan) {
     if (confirmed_plan_ && pool::is_plan_covered(plan, *confirmed_plan_)) return absl::OkStatus();
-return absl::FailedPreconditionError(fmt::format(
+    return absl::FailedPreconditionError(fmt::format(
         "the plan {} does not match the state of the cluster; run `fedpool cluster recover` for the present one",
         format_plan_id(plan_id)));
   };

@@ -77,7 +77,7 @@ class Planner {
         await_unless_settled(voter);
     }
     recovery.set_is_deleted(state.is_deleted());
- describe_pool(pool, state.layout(), recovery);
+    describe_pool(pool, state.layout(), recovery);
     return recovery;
   }
 

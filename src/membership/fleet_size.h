@@ -12,7 +12,9 @@ namespace fedpool::membership {
 class FleetSize {
  public:
   FleetSize() = default;
-  explicit FleetSize(uint64_t server_count) : server_count_(FEDPOOL_TEST_SWITCH("large_fleet") ? 1000 : server_count) {}
+  // A removed server may list nobody, not even itself.
+  explicit FleetSize(uint64_t server_count)
+      : server_count_(FEDPOOL_TEST_SWITCH("large_fleet") ? 1000 : std::max<uint64_t>(server_count, 1)) {}
 
   [[nodiscard]] uint64_t get_server_count() const { return server_count_; }
 

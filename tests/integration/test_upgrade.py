@@ -15,6 +15,7 @@ from harness.cli import Cli
 from harness.fleet import Fleet
 from harness.load import make_nbd_uri
 from harness.local_cluster import LocalCluster
+from harness.pools import recover_cluster
 from harness.stored_states import EXPORT_NAME, POOL_NAME, ExpectedState, verify_volume
 from harness.waiting import wait_until
 
@@ -67,12 +68,14 @@ def test_opens_a_stored_cluster(binary: Path, tmp_path: Path, archive_path: Path
         cluster.cli.run("credential", "revoke", stored_cluster.CREDENTIAL_NAME)
 
 
-def check_stopped_state(fleet: Fleet, expected: ExpectedState) -> None:
+def check_stopped_state(fleet: Fleet, expected: ExpectedState, needs_recovery: bool = False) -> None:
     """Start the fleet. Its pool must have all data, finish the interrupted step, and accept writes."""
     server_names = [name for name in fleet.list_server_names() if name not in expected.removed_servers]
     fleet.set_join_addresses(*server_names)
     fleet.spawn_processes(*expected.removed_servers)
     fleet.start_processes(*server_names, "gateway")
+    if needs_recovery:
+        assert not any(shard["may_lack_writes"] for shard in recover_cluster(fleet.cli)["pools"][0]["shards"])
     handle = fleet.connect_volume(EXPORT_NAME)
     verify_volume(handle, expected)
     members = fleet.wait_for_healthy_pool(POOL_NAME, *expected.removed_servers, *expected.drained_servers)["members"]
@@ -89,7 +92,9 @@ def check_stopped_state(fleet: Fleet, expected: ExpectedState) -> None:
 
 @pytest.mark.parametrize("archive_path", STATE_ARCHIVE_PATHS, ids=lambda path: path.name)
 def test_opens_a_stored_state_on_other_hosts(loopback_fleet: Fleet, archive_path: Path) -> None:
-    check_stopped_state(loopback_fleet, stored_states.load_archive(loopback_fleet, archive_path))
+    # The only survivor of a majority has no evidence for its disk on another host.
+    needs_recovery = "removed_majority" in archive_path.name
+    check_stopped_state(loopback_fleet, stored_states.load_archive(loopback_fleet, archive_path), needs_recovery)
 
 
 @pytest.mark.parametrize("state_name", stored_states.STATES)

@@ -159,7 +159,9 @@ class Planner {
     has_lost_shard_majority_ |= replication::WriteHistory(quorum).may_be_majority(lost | removed);
     for (size_t index = 0; index < quorum.get_members().size(); ++index) {
       const proto::ServerRef& server = quorum.get_members()[index]->server();
-      *((lost | removed)[index] ? shard.add_lost_members() : shard.add_remaining_members()) = server;
+      // The destination of a move may also be a standby.
+      auto& members = *((lost | removed)[index] ? shard.mutable_lost_members() : shard.mutable_remaining_members());
+      if (std::ranges::count(members, server.server_id(), &proto::ServerRef::server_id) == 0) *members.Add() = server;
       if (lost[index]) lost_servers_.emplace(get_server_id(server), server);
       if (!(lost | removed)[index] && !reports_.contains(get_server_id(server))) awaited_names_.insert(server.name());
     }

@@ -292,6 +292,12 @@ OperatorStep find_permitted_operator_step(RunContext& context) {
   for (const consensus::GroupId group_id : context.cluster.get_log_monitor().list_groups()) {
     if (std::ranges::any_of(context.list_servers(), [&](auto* server) { return server->find_group(group_id); })) {
       step = std::max(step, fleet.find_step_for_election(group_id));
+      // The deletion of a scratch pool waits for its erased disks.
+      const auto layout = context.control_plane.get_layouts().find(PoolId{to_number(group_id)});
+      if (layout != context.control_plane.get_layouts().end() &&
+          std::ranges::any_of(layout->second.shards(),
+                              [&](const auto& config) { return fleet.may_have_lost_write(config); }))
+        return OperatorStep::kRemoval;
     }
   }
   for (const auto& [pool_id, pool] : context.pools) {

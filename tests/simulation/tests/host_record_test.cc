@@ -116,7 +116,7 @@ class HostRecord : public HostRecordTest {
   // Cuts the power during several writes of the record. Returns how often that has hidden an old disk.
   int count_rollbacks_hidden_by_torn_writes() {
     int hidden_count = 0;
-    for (int round = 0; round < 12; ++round) {
+    for (int round = 0; round < 36; ++round) {
       const DiskImage image = copy_disk_before_write();
       const DeviceCounters& counters = replicas_[0]->get_host_record_device()->get_counters();
       const uint64_t write_count = counters.write_count;

@@ -2,6 +2,7 @@
 
 #include <regex>
 
+#include "admin/cluster_recovery.h"
 #include "base/server_ref.h"
 #include "directory/cluster_record.h"
 #include "replication/config_transitions.h"
@@ -74,10 +75,17 @@ void SimulatedCluster::wait_for_servers(absl::FunctionRef<bool(const membership:
   }
 }
 
+void SimulatedCluster::retire_server(SimulatedServer& server) {
+  server.crash();
+  retired_servers_.insert(&server);
+  refresh_join_addresses();
+}
+
 void SimulatedCluster::refresh_join_addresses() {
-  join_addresses_.resize(std::min(servers_.size(), kMaxJoinAddresses));
-  for (size_t index = 0; index < join_addresses_.size(); ++index) {
-    join_addresses_[index] = servers_[index].get_options().listen_address;
+  join_addresses_.clear();
+  for (SimulatedServer& server : servers_) {
+    if (join_addresses_.size() < kMaxJoinAddresses && !retired_servers_.contains(&server))
+      join_addresses_.push_back(server.get_options().listen_address);
   }
   admin_.emplace(admin_process_, *admin_endpoint_, join_addresses_);
 }
@@ -131,8 +139,23 @@ Status SimulatedCluster::remove_all_identities(const std::string& server_name) {
   return ids.empty() ? status : run_task(admin_->remove_servers(ids));
 }
 
-Status SimulatedCluster::recreate_directory() {
-  const Status status = run_task(admin_->initialize_cluster()).status();
+Result<proto::RecoveryPlan> SimulatedCluster::plan_recovery(const std::string& pool_name) {
+  return run_task(admin_->recover_cluster(pool_name));
+}
+
+Status SimulatedCluster::recover() {
+  const Result<proto::RecoveryPlan> plan = plan_recovery();
+  FEDPOOL_RETURN_IF_ERROR(plan.status());
+  if (plan->plan_id() != 0) FEDPOOL_RETURN_IF_ERROR(confirm_recovery(*plan));
+  FEDPOOL_RETURN_IF_ERROR(admin::check_blocked_recoveries(*plan));
+  return plan->plan_id() != 0 ? absl::OkStatus() : absl::FailedPreconditionError("nothing to recover");
+}
+
+Status SimulatedCluster::confirm_recovery(const proto::RecoveryPlan& plan, const std::string& pool_name) {
+  log_monitor_.permit_rebuild(consensus::GroupId{plan.directory().group_id()});
+  for (const proto::PoolRecovery& pool : plan.pools())
+    log_monitor_.permit_rebuild(consensus::GroupId{pool.group().group_id()});
+  const Status status = run_task(admin_->recover_cluster(pool_name, plan.plan_id())).status();
   for (const SimulatedServer& server : servers_) {
     if (!server.is_serving()) continue;
     const proto::ClusterRecord& record = server.get_instance()->get_membership().get_cluster_record();

@@ -62,6 +62,8 @@ class SimulatedCluster {
 
   // Gives the present addresses of the servers to processes that are added later, and to a new get_admin().
   void refresh_join_addresses();
+  // Stops the server, and omits it from the join addresses.
+  void retire_server(SimulatedServer& server);
 
   // Both start the process and return at once.
   SimulatedServer& add_server(const std::string& rack);
@@ -78,8 +80,11 @@ class SimulatedCluster {
   // server.
   Status remove_all_identities(const std::string& server_name);
 
-  // Runs `cluster init` again, after the removal of every voter of the directory.
-  Status recreate_directory();
+  // These run `cluster recover` without and with --confirm.
+  Result<proto::RecoveryPlan> plan_recovery(const std::string& pool_name = "");
+  Status confirm_recovery(const proto::RecoveryPlan& plan, const std::string& pool_name = "");
+  // Runs both. Fails with kFailedPrecondition if there is nothing to recover, or a silent server blocks a part.
+  Status recover();
 
   // Creates a pool and its volume, and waits until it is healthy. Aborts on failure.
   PoolId create_pool(const PoolOptions& options = {});
@@ -107,6 +112,7 @@ class SimulatedCluster {
   Simulation simulation_;
   rpc::ClusterSecret secret_;
   std::vector<Address> join_addresses_;
+  std::set<const SimulatedServer*> retired_servers_;
   LogMonitor log_monitor_;
   std::deque<SimulatedServer> servers_;
   absl::flat_hash_map<std::string, SimulatedServer*> server_by_name_;

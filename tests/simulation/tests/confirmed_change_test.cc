@@ -83,7 +83,7 @@ TEST_F(UnconfirmedPoolDeletion, KeepsTheNameUntilAReplicaReturns) {
   EXPECT_OK(create_pool());
 }
 
-TEST_F(UnconfirmedPoolDeletion, KeepsTheNameAcrossManagersUntilTheReplicasAreRemoved) {
+TEST_F(UnconfirmedPoolDeletion, KeepsTheNameAcrossManagersAndRemovalsUntilARecovery) {
   const Result<proto::PoolStatus> pool = cluster_.run_task(admin_.get_pool("db"));
   ASSERT_OK(pool.status());
   SimulatedServer& manager = cluster_.get_server(pool->manager());
@@ -93,6 +93,9 @@ TEST_F(UnconfirmedPoolDeletion, KeepsTheNameAcrossManagersUntilTheReplicasAreRem
   cluster_.advance_time(1min);
   EXPECT_THAT(delete_pool(), is_unconfirmed());
   ASSERT_OK(cluster_.run_task(admin_.remove_servers({replicas_[0]->get_name(), replicas_[1]->get_name()})));
+  cluster_.advance_time(30s);
+  EXPECT_THAT(delete_pool(), is_unconfirmed());
+  ASSERT_OK(cluster_.recover());
   cluster_.advance_time(10s);
   EXPECT_OK(create_pool());
 }
@@ -140,8 +143,9 @@ TEST(VoterlessPool, KeepsItsNameUntilItsSilentMembersAreRemoved) {
   admin::AdminClient& admin = cluster.get_admin();
   ASSERT_OK(cluster.run_task(admin.remove_servers(voter_names)));
   EXPECT_THAT(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)),
-              has_error(StatusCode::kUnavailable, *member + " is down"));
-  ASSERT_OK(cluster.run_task(admin.remove_server(*member)));
+              has_error(StatusCode::kUnavailable, "fedpool cluster recover"));
+  EXPECT_THAT(cluster.recover(), has_error(StatusCode::kFailedPrecondition, "restart or remove " + *member));
+  ASSERT_OK(remove_and_recover(cluster, {*member}));
   cluster.advance_time(2min);
   EXPECT_OK(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)));
 }

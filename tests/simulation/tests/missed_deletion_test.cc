@@ -68,7 +68,7 @@ void destroy_servers(LoadedCluster& cluster, const std::vector<SimulatedServer*>
   cluster.get_network().heal_all();
   cluster.advance_time(20s);
   cluster.refresh_join_addresses();
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(names)));
+  ASSERT_OK(remove_and_recover(cluster, names));
   cluster.advance_time(30s);
 }
 
@@ -149,7 +149,7 @@ void lose_directory_after_deletion(LoadedCluster& cluster, bool loses_pool_voter
   cluster.advance_time(20s);
   ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
   cluster.advance_time(10s);
-  ASSERT_TRUE(cluster.run_task(cluster.get_admin().initialize_cluster()).value().is_new);
+  ASSERT_OK(cluster.recover());
   absent->start();
 }
 
@@ -164,12 +164,15 @@ TEST_P(DirectoryLoss, DoesNotUndoAMissedDeletion) {
   expect_no_pool(cluster_);
 }
 
-TEST(KnownIssue, NewDirectoryRevivesAPoolWhoseTombstonesAreDisplaced) {
+TEST(DisplacedTombstones, LetNoMemberReviveADeletedPoolWithoutAPlanThatListsIt) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
   lose_directory_after_deletion(cluster, /*loses_pool_voters=*/true, [&] { displace_tombstones(cluster); });
   cluster.advance_time(3min);
-  const size_t pool_count = cluster.run_task(cluster.get_admin().list_pools()).value().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pool_count, 0), "pool_count");
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    if (server.is_serving()) EXPECT_THAT(server.get_instance()->list_managed_pools(), testing::IsEmpty());
+  }
+  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
+  EXPECT_EQ(plan.pools().at(0).name(), "db");
 }
 
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutPoolVoters, DirectoryLoss, testing::Bool());

@@ -36,6 +36,7 @@ TEST_P(RebuildWithUnmetTarget, KeepsThePreviousCapacity) {
   voters.resize(voters.size() - GetParam());
   for (SimulatedServer* voter : voters) voter->crash();
   for (SimulatedServer* voter : voters) ASSERT_OK(cluster.remove_all_identities(voter->get_name()));
+  ASSERT_OK(cluster.recover());
   EXPECT_FALSE(cluster.wait_until(lacks_capacity, 2min, 100ms));
   EXPECT_OK(cluster.run_task(cluster.get_admin().create_volume("db", "large", 60 * kMiB)));
 }

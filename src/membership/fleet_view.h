@@ -63,12 +63,11 @@ class FleetView {
   FleetView(Runtime& runtime, Observer& observer, proto::ServerRecord own_record);
 
   [[nodiscard]] uint64_t get_time() const { return clock_.get_time(); }
-  [[nodiscard]] const proto::RemovalHistory& get_removal_history() const { return removal_history_; }
   [[nodiscard]] const ClusterState& get_cluster() const { return cluster_; }
   [[nodiscard]] const proto::ServerRecord& get_own_record() const { return own_record_; }
   [[nodiscard]] ServerId get_own_id() const { return get_server_id(own_record_); }
   [[nodiscard]] const std::string& get_own_rack_name() const { return own_record_.server().rack(); }
-  // Includes this server, unless it is removed.
+  // Includes this server, unless it is removed and does not drain.
   [[nodiscard]] const Rack& get_own_rack() const { return own_rack_; }
   [[nodiscard]] uint64_t get_rack_checksum() const;
   // Includes the own rack.
@@ -86,13 +85,14 @@ class FleetView {
   [[nodiscard]] size_t get_saved_sample_limit() const;
 
   void update_fleet_size();
+  // Call every few seconds. Renews the record of this server if it is removed, and drops the expired ones of others.
+  void review_removed_servers();
   void set_own_offer(const proto::ServerOffer& offer);
   // Records this server's own verdict on a server of its rack.
   void set_liveness(ServerId server_id, proto::ServerRecord::Liveness liveness);
   void merge_record(const proto::ServerRecord& record, Rotation rotation = Rotation::kKeepSample);
   void merge_cluster_record(const proto::ClusterRecord& record);
-  void remove_server(ServerId server_id);
-  void set_removal_history(proto::RemovalHistory history) { removal_history_ = std::move(history); }
+  void remove_server(ServerId server_id, RemovalState state);
   void raise_gateway_generation(const std::string& name, uint32_t generation);
   void merge_maintenance(const proto::MaintenanceWindow& window);
   [[nodiscard]] uint64_t get_maintenance_ms(const proto::ServerRef& server) const {
@@ -114,6 +114,8 @@ class FleetView {
   void write_racks(proto::GossipState& state, size_t sample_limit, std::string_view whole_rack) const;
 
  private:
+  // A removed server stays listed only while it runs, drains, and so renews its record. Its peers can then find it.
+  [[nodiscard]] bool is_listable(const proto::ServerRecord& record) const;
   [[nodiscard]] bool is_full(const Rack& rack) const;
   Rack* find_or_add_rack(const std::string& name);
   void reissue_own_record(uint64_t superseded_version, bool is_urgent);
@@ -122,7 +124,6 @@ class FleetView {
   void add_record(Rack& rack, const proto::ServerRecord& record, Rotation rotation);
   void store_record(Rack& rack, const proto::ServerRecord& record);
   void erase_record(ServerId server_id);
-  void record_removal(ServerId server_id);
   bool evict_record(Rack& rack);
   void merge_summary(const proto::RackSummary& summary);
   void merge_heartbeats(const proto::GossipState& state);
@@ -131,7 +132,6 @@ class FleetView {
   Observer& observer_;
   GossipClock clock_;
   ClusterState cluster_;
-  proto::RemovalHistory removal_history_;
   proto::ServerRecord own_record_;
   Racks racks_;
   Rack& own_rack_;

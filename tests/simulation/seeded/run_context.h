@@ -61,7 +61,14 @@ struct RunContext {
   std::set<std::string> erased_server_names;
   // An empty disk replaces a server only under the same name, so no server is both renamed and damaged.
   std::set<std::string> renamed_server_names;
-  std::set<std::string> removed_server_names;
+  std::set<std::string> removed_server_names;  // Destroyed, or exited after their removal.
+  // The servers that were removed while they ran, their identities then, and those that have no replacement yet.
+  std::set<std::string> running_removed_names;
+  std::set<ServerId> running_removed_ids;
+  std::set<std::string> unreplaced_names;
+  // The pools that a confirmed recovery plan has listed, and the shards whose lost disks may have been a write quorum.
+  std::set<PoolId> recovered_pool_ids;
+  std::set<std::pair<PoolId, uint32_t>> permitted_losses;
   // By server name, while a fault has changed them.
   std::map<std::string, server::ServerOptions> original_options;
   // When check_final_state() last held.

@@ -47,6 +47,12 @@ inline std::vector<SimulatedServer*> list_voters(LoadedCluster& cluster, PoolId 
   return list_voters(cluster, consensus::GroupId{to_number(pool_id)});
 }
 
+// Runs `server remove` for these stopped servers, and then `cluster recover` with its confirmation.
+inline Status remove_and_recover(LoadedCluster& cluster, const std::vector<std::string>& names) {
+  FEDPOOL_RETURN_IF_ERROR(cluster.run_task(cluster.get_admin().remove_servers(names)));
+  return cluster.recover();
+}
+
 inline void restart_server(SimulatedServer& server) {
   server.crash();
   server.start();

@@ -9,7 +9,7 @@ from harness.endpoints import add_http_gateway
 from harness.fleet import Fleet
 from harness.waiting import assert_throughout, wait_until
 
-MAX_VOLUME_COUNT = 1000
+MAX_OBJECT_COUNT = 1000
 
 
 def wait_for_grants(fleet: Fleet, *names: str) -> None:
@@ -75,23 +75,23 @@ def test_capacity_grows_on_servers_without_iops_after_the_iops_were_raised(loopb
 
 
 def fill_metadata_space(fleet: Fleet) -> None:
+    """Volumes would exhaust the index space first."""
     api = add_http_gateway(fleet, "api")
-    pool_names = [f"filler-{index}" for index in range(8)]
+    pool_names = [f"filler-{index}" for index in range(48)]
     for name in pool_names:
-        fleet.cli.run("pool", "create", name, "--capacity=5MiB", "--iops=10", "--p99=500ms")
+        fleet.cli.run("pool", "create", name, "--capacity=1MiB", "--iops=10", "--p99=500ms")
 
-    def create_volumes(pool_name: str) -> bool:
-        """Return whether a volume was refused for lack of metadata space."""
-        for _ in range(MAX_VOLUME_COUNT):
-            path = f"pools/{pool_name}/volumes/pvc-{uuid.uuid4()}"
-            status_code, document = api.send_request("PUT", path, {"size_bytes": 4096})
+    def issue_credentials(pool_name: str) -> bool:
+        """Return whether a credential was refused for lack of metadata space."""
+        for _ in range(MAX_OBJECT_COUNT):
+            status_code, document = api.send_request("PUT", f"pools/{pool_name}/credentials/host-{uuid.uuid4()}")
             if status_code >= 300:
                 return "metadata" in str(document)
         return False
 
-    with ThreadPoolExecutor(len(pool_names)) as executor:
+    with ThreadPoolExecutor(8) as executor:
         for _ in range(6):  # Log compaction frees space after each round.
-            assert any(list(executor.map(create_volumes, pool_names)))
+            assert any(list(executor.map(issue_credentials, pool_names)))
 
 
 def test_volume_creation_keeps_the_vote_of_a_standby_without_metadata_space(loopback_fleet: Fleet) -> None:
@@ -113,7 +113,7 @@ def test_volume_creation_keeps_the_vote_of_a_standby_without_metadata_space(loop
     def has_standby() -> bool:
         return "r2s0" in fleet.cli.get_pool("db")["standbys"]
 
-    for index in range(MAX_VOLUME_COUNT):
+    for index in range(MAX_OBJECT_COUNT):
         if (
             fleet.cli.run_unchecked("volume", "create", f"db/new-{index}", "--size=64KiB").returncode
             or not has_standby()

@@ -120,7 +120,14 @@ Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
   const Result<proto::PoolRef> registered = co_await directory_.find_pool(pool_name);
   if (!absl::IsUnavailable(registered.status())) co_return registered;
   const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_name);
-  if (!layout.ok()) co_return registered;
+  if (!layout.ok()) {
+    // A restarted voter without a leader may list a deleted pool, so its entry has the lowest priority.
+    const auto pools = co_await directory_.list_pools(/*accepts_partial_list=*/true);
+    for (const proto::PoolRef& pool : pools.value_or(std::vector<proto::PoolRef>())) {
+      if (pool.name() == pool_name && pool.pool_id() != 0) co_return pool;
+    }
+    co_return registered;
+  }
   proto::PoolRef pool;
   pool.set_pool_id(layout->pool_id());
   pool.set_name(pool_name);

@@ -85,12 +85,13 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   metrics.add_sample("pool_target_latency_seconds", "p99 latency of the target.", labels, target.p99_us() / 1e6);
   metrics.add_sample("pool_target_copies", "Copies of the target.", labels, target.copies());
   if (!is_from_voter(pool)) return;
+  metrics.add_sample("pool_unwritable_shards", "Shards that accept no writes.", labels, pool.unwritable_shard_count());
+  // Only a manager measures the remaining gauges. The counters of another voter may be older than those of the previous
+  // scrape, and Prometheus would take the decrease for a reset.
+  if (pool.manager().empty()) return;
   metrics.add_sample("pool_moves_total", "Completed replica moves.", labels, pool.counters().completed_move_count());
   metrics.add_sample("pool_moved_bytes_total", "Data copied by replica moves.", labels, pool.counters().moved_bytes());
-  metrics.add_sample("pool_unwritable_shards", "Shards that accept no writes.", labels, pool.unwritable_shard_count());
   add_slo_metrics(metrics, labels, pool.slo());
-  // Only a manager measures the remaining values.
-  if (pool.manager().empty()) return;
   if (has_used_bytes(pool))
     metrics.add_sample("pool_used_bytes", "Stored tenant data, counted once.", labels, pool.used_bytes());
   metrics.add_sample("pool_delivered_iops", "Recent I/O units per second.", labels, pool.delivered_iops());

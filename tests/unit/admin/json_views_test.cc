@@ -37,6 +37,19 @@ TEST(PoolJson, UnknownValuesAreNull) {
   EXPECT_THAT(list_null_keys(pool), IsEmpty());
 }
 
+TEST(Metrics, OnlyAManagerProvidesCounters) {
+  proto::PoolStatus pool;
+  pool.mutable_counters()->set_completed_move_count(3);
+  pool.mutable_slo()->set_read_count(5);
+  const std::string voter_text = format_metrics(ClusterStatus{.pools = {pool}});
+  EXPECT_THAT(voter_text, HasSubstr("fedpool_pool_unwritable_shards{"));
+  EXPECT_THAT(voter_text, Not(testing::ContainsRegex("# TYPE [a-z_]+ (counter|histogram)")));
+  pool.set_manager("server-1");
+  const std::string manager_text = format_metrics(ClusterStatus{.pools = {pool}});
+  EXPECT_THAT(manager_text, HasSubstr("fedpool_pool_moves_total{pool=\"\"} 3"));
+  EXPECT_THAT(manager_text, HasSubstr("fedpool_pool_requests_total{pool=\"\",type=\"read\"} 5"));
+}
+
 TEST(ClusterJson, SumsTheUsedBytesOfTheRacks) {
   ClusterStatus status;
   for (const uint64_t used_bytes : {kMiB, 2 * kMiB}) status.racks.emplace_back().set_used_bytes(used_bytes);

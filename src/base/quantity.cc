@@ -170,4 +170,8 @@ std::string format_duration(Duration duration) {
 
 std::string format_count(uint64_t count) { return fmt::format("{}", fmt::group_digits(count)); }
 
+std::string format_count(uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", format_count(count), noun, count == 1 ? "" : "s");
+}
+
 }  // namespace fedpool

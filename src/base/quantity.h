@@ -28,5 +28,7 @@ std::string format_byte_rate(double bytes_per_second);
 std::string format_duration(Duration duration);
 // Returns the exact value with thousands separators: "18,000".
 std::string format_count(uint64_t count);
+// Appends a noun that has a regular plural: "1 request", "18,000 requests".
+std::string format_count(uint64_t count, std::string_view noun);
 
 }  // namespace fedpool

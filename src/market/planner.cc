@@ -61,7 +61,7 @@ class Planner {
     std::ranges::sort(plan_.placement.assignments, {}, [](const Assignment& entry) {
       return std::pair(entry.grant.shard_index(), entry.grant.is_standby());
     });
-    plan_.placement.shortfall = shortfall_.format_message();
+    plan_.placement.shortfall = shortfall_.format_message(count_replicas(request_));
     plan_.missing_count = shortfall_.get_replica_count();
     plan_.placement.reclaims = reclaims_.list_reclaims();
     add_evictions();

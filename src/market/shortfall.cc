@@ -35,10 +35,11 @@ void Shortfall::set_rejections(const std::map<Rejection, size_t>& server_counts,
   cause_ = fmt::format("of the servers asked in permitted racks, {}; {}", fmt::join(causes, " and "), remedy);
 }
 
-std::string Shortfall::format_message() const {
+std::string Shortfall::format_message(size_t requested_count) const {
   if (replica_count_ == 0) return "";
-  return fmt::format("{} replicas ({} and {:.0f} IOPS in all) do not fit: {}", replica_count_,
-                     format_size(capacity_bytes_), std::ceil(iops_), cause_);
+  return fmt::format("{} of {} replicas do not fit, and these need {} and {} IOPS: {}", format_count(replica_count_),
+                     format_count(requested_count), format_size(capacity_bytes_),
+                     format_count(static_cast<uint64_t>(std::ceil(iops_))), cause_);
 }
 
 }  // namespace fedpool::market

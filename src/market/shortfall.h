@@ -17,8 +17,8 @@ class Shortfall {
   // `server_counts` has the servers in permitted racks, by the reason for which they cannot admit the replica.
   void set_rejections(const std::map<Rejection, size_t>& server_counts, bool needs_faster_servers);
 
-  // Returns Placement::shortfall.
-  [[nodiscard]] std::string format_message() const;
+  // Returns Placement::shortfall. `requested_count` includes the replicas that fit.
+  [[nodiscard]] std::string format_message(size_t requested_count) const;
 
  private:
   size_t replica_count_ = 0;

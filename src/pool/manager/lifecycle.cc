@@ -162,8 +162,8 @@ Task<> Lifecycle::finish_creation(Status outcome) {
     command.mutable_header()->set_phase(PoolHeader::ACTIVE);
     *command.mutable_header()->mutable_registered_position() = registered_position_;
     add_event(command, "pool_created",
-              fmt::format("created the pool with {} shards on {} servers", context_.state.get_shards().size(),
-                          context_.roster.members_size()));
+              fmt::format("created the pool with {} on {}", format_count(context_.state.get_shards().size(), "shard"),
+                          format_count(context_.roster.members_size(), "server")));
     return command;
   });
 }

@@ -29,6 +29,7 @@ std::string format_names(const NameSet& names) {
 struct Problem {
   size_t shard_count = 0;
   size_t moving_count = 0;
+  size_t unreadable_count = 0;  // Not included in moving_count.
   NameSet silent_servers;
   NameSet lost_servers;
   NameSet maintained_servers;
@@ -40,7 +41,6 @@ struct Problem {
 
   void add_shard(const proto::ShardRecord& shard, const Observations& observations) {
     ++shard_count;
-    moving_count += is_moving(shard) ? 1 : 0;
     if (shortfall.empty()) shortfall = observations.shards[shard.shard_index()].replica_auctions.reason;
     add_servers(list_replicas(shard), observations);
   }
@@ -81,9 +81,17 @@ struct Problem {
   }
 
   [[nodiscard]] std::string describe_repair() const {
-    if (!shortfall.empty()) return "; " + shortfall;
-    if (moving_count > 0) return "; the repair is in progress";
-    return silent_servers.empty() ? "" : "; the repair starts after the grace period";
+    std::string text;
+    if (!shortfall.empty()) {
+      text = "; " + shortfall;
+    } else if (moving_count > 0) {
+      text = "; the repair is in progress";
+    } else if (!silent_servers.empty() && unreadable_count < shard_count) {
+      text = "; the repair starts after the grace period";
+    }
+    if (unreadable_count == 0) return text;
+    return fmt::format("{}; {} cannot be repaired without a read quorum", text,
+                       format_count(unreadable_count, "shard"));
   }
 
   [[nodiscard]] std::string describe_quorum_remedy() const {
@@ -141,6 +149,11 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
   }
   Problem& problem = problems.by_copy_count[copy_count];
   problem.add_shard(shard, observations);
+  if (availability > ShardAvailability::kReadOnly) {
+    ++problem.unreadable_count;
+  } else if (is_moving(shard)) {
+    ++problem.moving_count;
+  }
   problem.lacks_replicas |= quorum.get_replicas().count() < state.get_target().copies();
   problem.has_shared_rack |= quorum.count_racks(quorum.get_replicas()) < quorum.get_replicas().count();
 }
@@ -386,7 +399,7 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
                fmt::format("requests keep failing: {} in the last {}; the gateways log the causes",
                            format_count(traffic.error_count), window));
   } else if (traffic.error_count > 0) {
-    status.add_warnings(fmt::format("{} requests failed in the last {}", format_count(traffic.error_count), window));
+    status.add_warnings(fmt::format("{} failed in the last {}", format_count(traffic.error_count, "request"), window));
   }
   if (!traffic.has_missed_p99()) return;
   add_reason(status, proto::POOL_STATE_DEGRADED,

@@ -24,6 +24,18 @@ TEST(Degradation, RackShortageBesideADrainedRackNamesTheDrain) {
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "drain", 1min));
 }
 
+TEST(Degradation, RepairWithoutAReadQuorumIsNotInProgress) {
+  LoadedCluster cluster({.rack_count = 7, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = kMiB}, kMiB);
+  cluster.get_tenant(pool_id).stop_traffic();
+  const proto::PoolStatus initial = cluster.get_pool_status(pool_id);
+  for (const int index : {0, 1}) cluster.get_server(initial.members(index)).pause();
+  cluster.advance_time(1min);
+  const std::string reasons = fmt::to_string(fmt::join(cluster.get_pool_status(pool_id).reasons(), " | "));
+  EXPECT_THAT(reasons, testing::HasSubstr("1 shard cannot be repaired without a read quorum"));
+  EXPECT_THAT(reasons, testing::Not(testing::HasSubstr("in progress")));
+}
+
 TEST(Degradation, PoolShortOfRacksServesReadsRefusesWritesAndHeals) {
   LoadedCluster cluster({.rack_count = 3});
   const PoolId pool_id = cluster.create_loaded_pool();

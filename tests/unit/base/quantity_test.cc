@@ -57,6 +57,8 @@ TEST(Quantity, FormatsWithThreeSignificantDigits) {
   EXPECT_EQ(format_duration(700us), "700 us");
   EXPECT_EQ(format_duration(90s), "1.5 min");
   EXPECT_EQ(format_count(18000), "18,000");
+  EXPECT_EQ(format_count(1, "request"), "1 request");
+  EXPECT_EQ(format_count(18000, "request"), "18,000 requests");
 }
 
 }  // namespace

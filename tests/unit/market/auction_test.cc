@@ -68,6 +68,12 @@ TEST_F(AuctionTest, NamesTheShortfall) {
   EXPECT_THAT(plan_placement({.shards = {make_demand(kMiB, 1, 3, 1ms)}}).shortfall, HasSubstr("raise --p99"));
 }
 
+TEST_F(AuctionTest, ShortfallCountsOnlyTheReplicasThatDoNotFit) {
+  add_racks(3, 2);
+  EXPECT_THAT(plan_placement({.shards = {make_demand(kMiB, 1, 4)}}).shortfall,
+              HasSubstr("1 of 4 replicas do not fit, and these need 1 MiB and 1 IOPS"));
+}
+
 TEST_F(AuctionTest, RepairRestoresRedundancyBeforeIops) {
   add_racks(1, 1);
   const Placement placement = plan_placement(

@@ -3,6 +3,7 @@
 #include "pool/manager/recovery.h"
 #include "pool/manager/shard_inspection.h"
 #include "pool/pool_creation.h"
+#include "rpc/hedged_call.h"
 #include "runtime/scoped_call.h"
 #include "runtime/timeout.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t kShardsPerScanStep = 48;
 constexpr Duration kScanStepDelay = 200us;
 constexpr Duration kConfirmationTimeout = 1s;
+constexpr rpc::HedgeOptions kRelayOptions = {.delay = 50ms, .timeout = 1s};
 // Covers the first election after a cold start.
 constexpr Duration kRestartPeriod = 15s;
 
@@ -45,8 +47,8 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
       proto::GetPoolStatusRequest, proto::ListPoolEventsRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
       proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
       proto::GetPoolLayoutRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest, proto::ReportMemberRequest,
-      proto::MoveGrantRequest, proto::ReduceGrantsRequest, proto::ResolveNamesRequest, proto::RelayAttachmentsRequest,
-      proto::RecordPoolDeletionRequest, proto::FindRemovedServersRequest>(
+      proto::MoveGrantRequest, proto::ReduceGrantsRequest, proto::ResolveNamesRequest, proto::RelayTrafficRequest,
+      proto::ReportQuorumReturnRequest, proto::RecordPoolDeletionRequest, proto::FindRemovedServersRequest>(
       server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
   registrations_.push_back(
       server.endpoint.serve<proto::ReportTrafficRequest>(std::bind_front(&PoolService::handle_report, this)));
@@ -204,33 +206,36 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::Get
 }
 
 // The gateway may be cut off from the manager, and still serve its clients.
-void PoolService::relay_attachments(const proto::ReportTrafficRequest& report, const rpc::Link& link) {
+ResponseTask<proto::ReportTrafficRequest> PoolService::relay_report(proto::ReportTrafficRequest report,
+                                                                    proto::GatewaySession session) {
   const PoolId pool_id{report.pool_id()};
-  if (report.connection_counts().empty() || find_manager(pool_id) != nullptr) return;
-  std::vector<proto::ServerRef> recipients;
+  std::vector<Address> addresses;
   if (const PoolVoter* voter = find_voter(pool_id)) {
-    if (const auto leader = voter->get_group().get_leader()) recipients.push_back(*leader);
+    if (const auto leader = voter->get_group().get_leader()) addresses.push_back(leader->address());
   } else {
     const proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX);
-    recipients.assign(part.roster().voters().begin(), part.roster().voters().end());
+    for (const proto::ServerRef& server : part.roster().voters()) addresses.push_back(server.address());
   }
-  proto::RelayAttachmentsRequest request;
+  proto::RelayTrafficRequest request;
   request.set_pool_id(report.pool_id());
-  *request.mutable_session() = make_gateway_session(report, link);
-  for (const proto::ServerRef& recipient : recipients) {
-    relay_calls_.spawn([this, request, address = recipient.address()]() -> Task<> {
-      (co_await server_.endpoint.call(address, request)).IgnoreError();
-    });
-  }
+  *request.mutable_session() = std::move(session);
+  *request.mutable_report() = std::move(report);
+  const auto response = co_await rpc::call_any(server_.runtime, server_.endpoint, std::move(addresses),
+                                               std::move(request), kRelayOptions);
+  FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+  co_return response->receipt();
 }
 
 ResponseTask<proto::ReportTrafficRequest> PoolService::handle_report(proto::ReportTrafficRequest request,
                                                                      rpc::LinkPtr link) {
-  relay_attachments(request, *link);
+  proto::GatewaySession session = make_gateway_session(request, *link);
+  if (request.requests_relay() && find_manager(PoolId{request.pool_id()}) == nullptr) {
+    co_return co_await relay_report(std::move(request), std::move(session));
+  }
   const PoolVoter* voter = find_voter(PoolId{request.pool_id()});
   if (voter == nullptr) co_return make_no_voter_error();
   proto::ReportTrafficRequest::Response response;
-  if (Manager* manager = voter->get_manager()) response = manager->record_traffic(request, link);
+  if (Manager* manager = voter->get_manager()) response = manager->record_traffic(request, session, link);
   if (const auto leader = voter->get_group().get_leader()) response.set_manager_address(leader->address());
   response.set_layout_revision(voter->get_state().get_snapshot().layout_revision());
   co_return response;

@@ -26,7 +26,8 @@ class PoolService {
   // Returns whether a majority of the voters confirms promptly that this server is the manager.
   Task<bool> confirm_manager(PoolId pool_id);
   [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
-  void relay_attachments(const proto::ReportTrafficRequest& report, const rpc::Link& link);
+  ResponseTask<proto::ReportTrafficRequest> relay_report(proto::ReportTrafficRequest report,
+                                                         proto::GatewaySession session);
 
   // For the methods that only the manager serves.
   template <typename Request>
@@ -47,7 +48,6 @@ class PoolService {
   const MemberAgent& agent_;
   PoolVoter::Index voters_;
   LayoutService layouts_{server_, agent_, std::bind_front(&PoolService::find_voter, this)};
-  TaskScope relay_calls_;
   rpc::Registration group_kind_;
   std::vector<rpc::Registration> registrations_;
 };

@@ -1,6 +1,7 @@
 #include "client/volume/pool_session.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "base/log.h"
@@ -200,7 +201,8 @@ void PoolSession::discard_unused_shards(const proto::PoolLayout& layout) {
   }
 }
 
-// A voter that is not the manager discards the report and names the manager.
+// A voter that is not the manager discards the report and names the manager. A relay is the last resort, because only
+// a direct link shows the manager whether a silent gateway is paused or dead.
 Task<TrafficReporter::Receipt> PoolSession::send_report(proto::ReportTrafficRequest report) {
   report.set_pool_id(layout_.pool_id());
   report.set_gateway_id(context_.gateway.gateway_id);
@@ -229,10 +231,22 @@ Task<TrafficReporter::Receipt> PoolSession::send_report(proto::ReportTrafficRequ
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
     if (manager_address_ == address) co_return *response;
+    if (!manager_address_.empty()) relay_address_ = address;
   }
-  // A member relays the attachments, in case this gateway reaches no voter.
-  if (const Address address = report.connection_counts().empty() ? "" : draw_member_address(); !address.empty()) {
-    (co_await context_.gateway.endpoint.call(address, report, kReportTimeout)).IgnoreError();
+  co_return co_await send_through_relay(std::move(report));
+}
+
+Task<TrafficReporter::Receipt> PoolSession::send_through_relay(proto::ReportTrafficRequest report) {
+  report.set_requests_relay(true);
+  rpc::Endpoint& endpoint = context_.gateway.endpoint;
+  // A member serves a gateway that reaches no voter.
+  const std::array addresses{relay_address_, draw_member_address()};
+  for (const Address& address : addresses) {
+    if (address.empty()) continue;
+    const auto response = co_await endpoint.call(
+        address, report, endpoint.get_round_trip().extend_delay(kReportTimeout, 2 * rpc::kTimeoutRoundTripCount));
+    relay_address_ = response.ok() ? address : "";
+    if (response.ok()) co_return *response;
   }
   co_return std::nullopt;
 }

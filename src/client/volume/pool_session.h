@@ -78,6 +78,7 @@ class PoolSession {
   bool discard_recreated_shards(const proto::PoolLayout& layout);
   void discard_unused_shards(const proto::PoolLayout& layout);
   Task<TrafficReporter::Receipt> send_report(proto::ReportTrafficRequest report);
+  Task<TrafficReporter::Receipt> send_through_relay(proto::ReportTrafficRequest report);
   // Returns an empty address if no config is known.
   [[nodiscard]] Address draw_member_address() const;
 
@@ -98,6 +99,7 @@ class PoolSession {
   IntrusiveList<PendingRequest> pending_requests_;  // Oldest first.
   Timer pending_request_timer_{get_runtime(), [this] { check_pending_requests(); }};
   Address manager_address_;
+  Address relay_address_;               // The last server that has named the manager or relayed a report.
   Throttle late_server_search_{500ms};  // It visits every shard, and each attachment causes a report.
   std::vector<ServerId> late_server_ids_;
   TimePoint next_error_log_time_ = TimePoint::min();

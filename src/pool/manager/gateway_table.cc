@@ -44,8 +44,6 @@ bool GatewayTable::update_attachments(TimePoint now, const proto::GatewaySession
   if (link || session.sequence() > known.attachments.sequence()) {
     known.link = session.connection_counts().empty() ? nullptr : link;
   }
-  // A relayed report shows that the gateway runs, and has no traffic figures.
-  if (!link && session.sequence() > known.attachments.sequence()) known.has_requests = false;
   known.attachments = session;
   known.report_time = now;
   const auto is_shared = [&](const auto& entry) { return session.connection_counts().contains(entry.first); };

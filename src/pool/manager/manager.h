@@ -39,8 +39,9 @@ class Manager {
     refresh_observations();
     return describe_outage_effect(context_.state, context_.observations, outage);
   }
+  // `link` is the gateway's, or null for a relayed report.
   proto::ReportTrafficRequest::Response record_traffic(const proto::ReportTrafficRequest& report,
-                                                       const rpc::LinkPtr& link);
+                                                       const proto::GatewaySession& session, const rpc::LinkPtr& link);
 
   // The tasks below must run in this scope.
   TaskScope& get_scope() { return tasks_; }
@@ -50,7 +51,8 @@ class Manager {
   ResponseTask<proto::DeletePoolRequest> handle_request(proto::DeletePoolRequest request);
   ResponseTask<proto::DeleteVolumeRequest> handle_request(proto::DeleteVolumeRequest request);
   ResponseTask<proto::ListAttachmentsRequest> handle_request(proto::ListAttachmentsRequest request);
-  ResponseTask<proto::RelayAttachmentsRequest> handle_request(proto::RelayAttachmentsRequest request);
+  ResponseTask<proto::RelayTrafficRequest> handle_request(proto::RelayTrafficRequest request);
+  ResponseTask<proto::ReportQuorumReturnRequest> handle_request(proto::ReportQuorumReturnRequest request);
   ResponseTask<proto::ResolveNamesRequest> handle_request(proto::ResolveNamesRequest request);
   ResponseTask<proto::SetPoolTargetRequest> handle_request(proto::SetPoolTargetRequest request);
   ResponseTask<proto::AcceptLossRequest> handle_request(proto::AcceptLossRequest request);

@@ -211,25 +211,28 @@ Task<> Manager::record_attachments() {
   }
 }
 
-ResponseTask<proto::RelayAttachmentsRequest> Manager::handle_request(proto::RelayAttachmentsRequest request) {
-  if (request.has_lost_quorum()) {
-    handle_quorum_return();
-  } else if (gateways_.update_attachments(context_.get_time(), request.session())) {
-    attachments_changed_.notify_all();
-  }
-  co_return proto::RelayAttachmentsRequest::Response();
+ResponseTask<proto::ReportQuorumReturnRequest> Manager::handle_request(proto::ReportQuorumReturnRequest /*request*/) {
+  handle_quorum_return();
+  co_return proto::ReportQuorumReturnRequest::Response();
+}
+
+ResponseTask<proto::RelayTrafficRequest> Manager::handle_request(proto::RelayTrafficRequest request) {
+  proto::RelayTrafficRequest::Response response;
+  *response.mutable_receipt() = record_traffic(request.report(), request.session(), nullptr);
+  co_return response;
 }
 
 proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::ReportTrafficRequest& report,
+                                                              const proto::GatewaySession& session,
                                                               const rpc::LinkPtr& link) {
   const TimePoint now = context_.get_time();
-  if (gateways_.update_attachments(now, make_gateway_session(report, *link), link)) attachments_changed_.notify_all();
+  if (gateways_.update_attachments(now, session, link)) attachments_changed_.notify_all();
   for (const proto::ReportTrafficRequest* added : gateways_.add_report(report)) {
     const Duration age = std::chrono::microseconds(std::min(added->age_us(), kMaxReportAgeUs));
     slo_.add_report(*added, context_.server.runtime.get_wall_time().time_since_epoch() - age,
                     find_miss_causes(context_, *added));
+    if (added == &report) traffic_.add_report(now, report, context_.state.get_shards().size());
   }
-  traffic_.add_report(now, report, context_.state.get_shards().size());
   // The predecessor's late requests are unknown, but would have counted together with these.
   if (has_inherited_latency_miss() && report.late_count() > report.within_budget_count() / 2)
     inherited_miss_end_time_ = std::max(inherited_miss_end_time_, now + kLatencyWindow / kRecurringPeriodCount);

@@ -69,9 +69,8 @@ void PoolVoter::handle_voter_change() {
 void PoolVoter::handle_quorum_return(const proto::ServerRef& leader) {
   if (manager_) return manager_->handle_quorum_return();
   tasks_.spawn([this, address = leader.address()]() -> Task<> {
-    proto::RelayAttachmentsRequest request;
+    proto::ReportQuorumReturnRequest request;
     request.set_pool_id(to_number(pool_id_));
-    request.set_has_lost_quorum(true);
     (co_await server_.endpoint.call(address, request)).IgnoreError();
   });
 }

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/test_hooks.h"
+
 namespace fedpool::consensus {
 
 void GroupPeers::set_watched_servers(const std::vector<proto::ServerRef>& servers) {
@@ -39,6 +41,11 @@ const proto::ServerRef& GroupPeers::get_current_reference(const proto::ServerRef
 bool GroupPeers::is_responsive(ServerId server_id) const {
   const health::PeerState* state = find_state(server_id);
   return state == nullptr || state->is_responsive;
+}
+
+bool GroupPeers::is_lost(ServerId server_id) const {
+  return lost_ids_.contains(server_id) ||
+         (FEDPOOL_PLANTED_BUG("consensus.removal_changes_quorum") && membership_.is_removed(server_id));
 }
 
 bool GroupPeers::is_replaced(ServerId server_id) const {

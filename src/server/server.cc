@@ -8,6 +8,7 @@
 #include "directory/directory_service.h"
 #include "market/market_service.h"
 #include "pool/pool_service.h"
+#include "pool/recovery/recovery_service.h"
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
 #include "server/access_policy.h"
@@ -107,7 +108,7 @@ class StorageServer final : public Server {
     co_await detector_->sync_host_record();
   }
 
-  Task<> wait_for_repairs() override { return agent_->wait_for_repairs(); }
+  Task<> wait_for_removal() override { return agent_->wait_for_removal(); }
 
   Status confirm_disk() override {
     FEDPOOL_RETURN_IF_ERROR(detector_->confirm_disk());
@@ -201,6 +202,7 @@ class StorageServer final : public Server {
     agent_.emplace(*context_, *ledger_, *replica_host_, *shaper_, *store_);
     FEDPOOL_RETURN_IF_ERROR(agent_->start(is_first_start_, [this] { publish_offer(); }));
     pool_service_.emplace(*context_, *agent_);
+    recovery_service_.emplace(*context_, *agent_, *pool_service_, *store_);
     status_relay_ = pool::serve_status_relay(runtime_, *endpoint_);
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
     server_registrations_ = rpc::serve_methods<proto::SetGatewayGenerationRequest, proto::AnnounceStopRequest>(
@@ -316,7 +318,6 @@ class StorageServer final : public Server {
   Incarnation incarnation_;
   proto::ServerRef ref_;
   uint64_t published_used_bytes_ = 0;
-  std::optional<RollbackDetector> detector_;  // Outlives the store, which writes to its memory.
   std::string secondary_secret_peer_;
   std::vector<rpc::SecretKey> reviewed_keys_;  // The keys for which secondary_secret_peer_ was determined.
   ServerAccessPolicy access_policy_{
@@ -324,6 +325,7 @@ class StorageServer final : public Server {
       [this](PoolId pool_id) { return get_pool_name(pool_id); }};
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;
+  std::optional<RollbackDetector> detector_;
   bool is_first_start_ = false;
   std::unique_ptr<rpc::Endpoint> endpoint_;
   std::unique_ptr<replication::ReplicaHost> replica_host_;
@@ -337,6 +339,7 @@ class StorageServer final : public Server {
   std::optional<pool::ServerContext> context_;
   std::optional<pool::MemberAgent> agent_;
   std::optional<pool::PoolService> pool_service_;
+  std::optional<pool::RecoveryService> recovery_service_;
   std::vector<rpc::Registration> market_registrations_;
   rpc::Registration status_relay_;
   std::vector<rpc::Registration> server_registrations_;

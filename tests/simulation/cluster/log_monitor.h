@@ -1,14 +1,15 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "simulation/cluster/simulated_server.h"
 
 namespace fedpool::simulation {
 
 // Checks every Raft group for forks: each term has one leader, and all replicas apply the same entry at each index.
-// A group may discard commits only if its latest committed config has a single voter, or has lost its majority to
-// removed servers.
+// A group may discard commits only if its latest committed config has a single voter, or a confirmed recovery plan
+// lists it and removed servers were its majority.
 class LogMonitor {
  public:
   // A disk at a time when its server was the only voter of a group.
@@ -20,6 +21,8 @@ class LogMonitor {
 
   // Call it before `server` starts. Both must stay at their addresses.
   void attach_server(SimulatedServer& server);
+
+  void permit_rebuild(consensus::GroupId group_id) { recovered_group_ids_.insert(group_id); }
 
   // Returns every group that has committed an entry.
   [[nodiscard]] std::vector<consensus::GroupId> list_groups() const;
@@ -48,6 +51,7 @@ class LogMonitor {
   bool check_majority_lost(CommittedLog& log) const;
 
   std::vector<const SimulatedServer*> servers_;
+  std::set<consensus::GroupId> recovered_group_ids_;
   std::map<consensus::GroupId, std::map<Generation, CommittedLog>> logs_;
   std::map<std::pair<consensus::GroupId, uint64_t>, ServerId> leader_by_term_;
   std::vector<SoleVoterImage> sole_voter_images_;

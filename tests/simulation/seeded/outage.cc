@@ -3,9 +3,11 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "runtime/parallel.h"
+#include "simulation/seeded/availability.h"
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/lasting_faults.h"
 #include "simulation/seeded/random_choices.h"
+#include "simulation/seeded/removals.h"
 #include "simulation/seeded/service_checks.h"
 
 namespace fedpool::simulation {
@@ -300,6 +302,9 @@ class Outage {
       log_info("remove {}: {}", server->get_name(), status.ToString());
       return status.ok();
     });
+    if (context_.scenario.loses_writes() || destroyed_servers_.empty() || random_.draw_bool(0.3)) return;
+    if (find_permitted_operator_step(context_) >= OperatorStep::kConfirmation) confirm_intact_disks(context_);
+    run_recovery(context_);
   }
 
   RunContext& context_;

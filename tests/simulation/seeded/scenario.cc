@@ -287,6 +287,14 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.is_large_fleet = cluster.seed % 2 == 1;
       scenario.removal_probability = 1;
       break;
+    case Focus::kMistakenRemovals:
+      cluster.gateway_count = 3;
+      cluster.servers_per_rack = 2;
+      scenario.overlap = FaultOverlap::kAny;
+      scenario.max_fault_duration = 40s;
+      scenario.max_idle_interval = 2s;
+      scenario.focused_faults = {"removal_of_running_servers", "rack_power_loss", "old_disk", "new_address"};
+      break;
     case Focus::kSilenceInMoves:
       scenario.overlap = FaultOverlap::kAny;
       scenario.is_large_fleet = cluster.seed % 2 == 1;

@@ -10,6 +10,7 @@
 #include "simulation/seeded/lasting_faults.h"
 #include "simulation/seeded/outage.h"
 #include "simulation/seeded/random_choices.h"
+#include "simulation/seeded/removals.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -77,10 +78,8 @@ class SeedRun {
     if (scenario.is_single_failure()) return;
     if (context_.random.draw_bool(scenario.removal_probability)) {
       if (scenario.removes_all_voters) synchronize_replicas();
-      const std::vector<SimulatedServer*> lost_servers = choose_lost_servers(context_);
-      const ShardSet undecidable_shards = list_undecidable_shards(context_, lost_servers);
-      replace_servers(context_, lost_servers);
-      wait_for_final_state(undecidable_shards);
+      replace_servers(context_, choose_lost_servers(context_));
+      wait_for_final_state();
     }
     if (context_.random.draw_bool(scenario.former_voter_probability)) {
       restore_former_voter(context_, [this] { wait_for_final_state(); });
@@ -111,22 +110,22 @@ class SeedRun {
     std::ignore = cluster_.wait_until([&] { return get_config().number() >= last_number; }, 5s, 0s);
   }
 
-  // The operator may accept a loss in `undecidable_shards`.
-  void wait_for_final_state(const ShardSet& undecidable_shards = {}) {
+  void wait_for_final_state() {
     const TimePoint deadline = context_.simulation.get_time() + kConvergenceTimeout;
     cluster_.run_task(undo_operator_actions(context_));
-    while (!cluster_.wait_until([this] { return check_final_state(context_).ok(); }, 20s, 250ms)) {
+    while (true) {
+      const Status removal_status = retire_removed_servers(context_);
+      const auto check_state = [&] { return removal_status.ok() ? check_final_state(context_) : removal_status; };
+      if (cluster_.wait_until([&] { return check_state().ok(); }, 20s, 250ms)) break;
       if (context_.simulation.get_time() >= deadline) log_cluster_state(context_);
-      FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "liveness: {}",
-                    get_message(check_final_state(context_)));
+      FEDPOOL_CHECK(context_.simulation.get_time() < deadline, "liveness: {}", get_message(check_state()));
       cluster_.run_task(undo_operator_actions(context_));
       run_permitted_operator_step();
-      accept_losses(undecidable_shards);
     }
     log_info("the cluster has converged");
     if (!context_.has_latent_corruption) context_.damaged_server = nullptr;
     context_.convergence_time = context_.simulation.get_time();
-    check_accepted_losses();
+    check_accepted_losses(context_);
   }
 
   // Afterwards each replica has every write, including those for which a standby stood in.
@@ -138,69 +137,11 @@ class SeedRun {
     wait_for_final_state();
   }
 
-  // Whether the scenario has destroyed or erased the disk of every voter.
-  bool is_directory_destroyed() {
-    const auto is_destroyed = [&](const proto::ServerRef& voter) {
-      const SimulatedServer& server = context_.control_plane.get_server(voter);
-      return context_.removed_server_names.contains(server.get_name()) ||
-             (context_.erased_server_names.contains(server.get_name()) && server.is_serving() &&
-              server.get_instance()->get_ref().server_id() != voter.server_id());
-    };
-    const auto voters =
-        consensus::list_voters(cluster_.get_log_monitor().get_committed_config(cluster_.get_directory_group_id()));
-    return !voters.empty() && std::ranges::all_of(voters, is_destroyed);
-  }
-
   void run_permitted_operator_step() {
-    if (is_directory_destroyed()) {
-      FEDPOOL_COVER("exception.directory_recreated");
-      cluster_.refresh_join_addresses();
-      const Status status = cluster_.recreate_directory();
-      log_info("recreate the directory: {}", status.ToString());
-    }
     const OperatorStep step = find_permitted_operator_step(context_);
-    if (step >= OperatorStep::kConfirmation && !context_.scenario.trusts_host_records) confirm_intact_disks();
+    if (step >= OperatorStep::kConfirmation && !context_.scenario.trusts_host_records) confirm_intact_disks(context_);
     if (step >= OperatorStep::kRemoval) remove_lost_disks();
-    if (step >= OperatorStep::kLossAcceptance) accept_losses(list_shards_with_lost_quorum(context_));
-  }
-
-  // No scenario destroys every copy of a write, so the histories must stay linearizable.
-  void accept_losses(const ShardSet& shards) {
-    permitted_losses_.insert(shards.begin(), shards.end());
-    for (const auto& [pool_id, pool] : context_.pools) {
-      if (std::ranges::count(shards, pool_id, &ShardSet::value_type::first) == 0) continue;
-      FEDPOOL_COVER("exception.loss_accepted");
-      const Status status = cluster_.run_task(cluster_.get_admin().accept_loss(pool.name));
-      log_info("accept the loss in {}: ok={}", pool.name, status.ok());
-      if (status.ok()) accepted_pool_ids_.insert(pool_id);
-    }
-  }
-
-  // `pool accept-loss` applies to every waiting shard of its pool, also to one that should have recovered by itself.
-  void check_accepted_losses() {
-    for (const auto& [pool_id, pool] : context_.pools) {
-      if (!accepted_pool_ids_.contains(pool_id)) continue;
-      const auto events = cluster_.run_task(cluster_.get_admin().list_pool_events(pool.name));
-      FEDPOOL_CHECK(events.ok(), "liveness: no events of a healthy pool: {}", events.status().ToString());
-      for (const proto::PoolEvent& event : *events) {
-        if (event.kind() != "loss_accepted") continue;
-        FEDPOOL_COVER("lasting.accepted_loss_checked");
-        const auto is_named = [&, id = pool_id](const auto& shard) {
-          return shard.first == id && event.message().starts_with(fmt::format("shard {}:", shard.second));
-        };
-        FEDPOOL_CHECK(std::ranges::any_of(permitted_losses_, is_named), "liveness: needless loss in {}: {}", pool.name,
-                      event.message());
-      }
-    }
-  }
-
-  void confirm_intact_disks() {
-    FEDPOOL_COVER("exception.disks_confirmed");
-    for (const SimulatedServer* server : context_.list_servers()) {
-      if (server == context_.damaged_server) continue;
-      const Status status = cluster_.run_task(cluster_.get_admin().confirm_servers({server->get_name()}));
-      log_info("confirm {}: {}", server->get_name(), status.ToString());
-    }
+    if (step >= OperatorStep::kRemoval || !context_.removed_server_names.empty()) run_recovery(context_);
   }
 
   void remove_lost_disks() {
@@ -247,8 +188,6 @@ class SeedRun {
   RunContext context_;
   SimulatedCluster& cluster_ = context_.cluster;
   std::list<Workload> workloads_;
-  ShardSet permitted_losses_;
-  std::set<PoolId> accepted_pool_ids_;
   TaskScope tasks_;
 };
 

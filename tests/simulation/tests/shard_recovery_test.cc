@@ -92,13 +92,20 @@ class ShardRecovery : public testing::Test {
     for (SimulatedServer* server : first_rack) server->start();
   }
 
-  Status accept_loss() { return cluster_->run_task(cluster_->get_admin().accept_loss("db")); }
-
   // Returns an empty block if the read fails.
   Block read_block() { return cluster_->read_block(pool_id_, 0).value_or(Block()); }
 
   testing::AssertionResult wait_until_unavailable(const std::string& reason_part) {
-    return wait_for_state(*cluster_, pool_id_, proto::POOL_STATE_UNAVAILABLE, reason_part, 30s);
+    // The removed servers may have been half of the voters, so that no manager answers.
+    std::string reasons;
+    for (int second = 0; second < 30; ++second, cluster_->advance_time(1s)) {
+      const proto::PoolStatus status =
+          cluster_->run_task(cluster_->get_admin().get_pool("db")).value_or(proto::PoolStatus());
+      reasons = fmt::to_string(fmt::join(status.reasons(), " | "));
+      if (status.state() == proto::POOL_STATE_UNAVAILABLE && reasons.find(reason_part) != std::string::npos)
+        return testing::AssertionSuccess();
+    }
+    return testing::AssertionFailure() << "reasons: " << reasons;
   }
 
   std::unique_ptr<LoadedCluster> cluster_;
@@ -116,6 +123,7 @@ TEST_F(ShardRecovery, RemovalOfTwoOfFourRacksLeavesReadsButNoWrites) {
     }
   }
   remove_servers(removed);
+  ASSERT_OK(cluster_->recover());
   ASSERT_TRUE(cluster_->wait_until([&] { return get_config().replicas_size() == 2; }, 60s));
   EXPECT_EQ(read_block(), make_block(1));
   EXPECT_FALSE(cluster_->write_block(pool_id_, 1, make_block(2)).ok());
@@ -124,7 +132,7 @@ TEST_F(ShardRecovery, RemovalOfTwoOfFourRacksLeavesReadsButNoWrites) {
   EXPECT_OK(cluster_->write_block(pool_id_, 1, make_block(2)));
 }
 
-TEST_F(ShardRecovery, RemovalWaitsForTheSilentHolderOfAWrite) {
+TEST_F(ShardRecovery, RecoveryWaitsForTheSilentHolderOfAWrite) {
   create_shard({.rack_count = 9, .servers_per_rack = 1});
   write_without_last_replica();
   // The last replica stays a voter, but reaches no holder of the write.
@@ -139,31 +147,33 @@ TEST_F(ShardRecovery, RemovalWaitsForTheSilentHolderOfAWrite) {
   remove_servers({replicas_[0], replicas_[1]});
   EXPECT_EQ(read_block(), Block());
   EXPECT_TRUE(wait_until_unavailable(standby_->get_name()));
-  EXPECT_THAT(accept_loss(), has_error(absl::StatusCode::kFailedPrecondition));
+  EXPECT_THAT(cluster_->recover(),
+              has_error(absl::StatusCode::kFailedPrecondition, "restart or remove " + standby_->get_name()));
   standby_->resume();
+  ASSERT_OK(cluster_->recover());
   EXPECT_EQ(read_block(), make_block(2));
   EXPECT_OK(cluster_->wait_until_settled());
 }
 
-TEST_F(ShardRecovery, RemovalOfEveryHolderFailsReadsUntilTheLossIsAccepted) {
+TEST_F(ShardRecovery, RemovalOfEveryHolderFailsReadsUntilARecovery) {
   create_shard({.rack_count = 9, .servers_per_rack = 1});
   write_without_last_replica();
   replicas_[2]->resume();
   remove_servers({replicas_[0], replicas_[1], standby_});
-  EXPECT_TRUE(wait_until_unavailable("fedpool pool accept-loss"));
+  EXPECT_TRUE(wait_until_unavailable("fedpool cluster recover"));
   EXPECT_EQ(read_block(), Block());
-  ASSERT_OK(accept_loss());
+  ASSERT_OK(cluster_->recover());
   EXPECT_EQ(read_block(), make_block(1));
   EXPECT_OK(cluster_->wait_until_settled());
-  EXPECT_THAT(accept_loss(), has_error(absl::StatusCode::kFailedPrecondition));
+  EXPECT_THAT(cluster_->recover(), has_error(absl::StatusCode::kFailedPrecondition));
 }
 
 TEST_F(ShardRecovery, AcceptedLossOfEveryReplicaKeepsTheWritesOfTheStandby) {
   create_shard({.rack_count = 9, .servers_per_rack = 1});
   write_without_last_replica();
   remove_servers(replicas_);
-  EXPECT_TRUE(wait_until_unavailable("fedpool pool accept-loss"));
-  ASSERT_OK(accept_loss());
+  EXPECT_TRUE(wait_until_unavailable("fedpool cluster recover"));
+  ASSERT_OK(cluster_->recover());
   EXPECT_EQ(read_block(), make_block(2));
   EXPECT_OK(cluster_->write_block(pool_id_, 1, make_block(3)));
   EXPECT_OK(cluster_->wait_until_settled());
@@ -264,14 +274,14 @@ TEST_F(ShardRecovery, DetectsARecoveryThatIgnoresReadValues) {
   EXPECT_EQ(read_block(), make_block(1));
 }
 
-TEST_F(ShardRecovery, SingleCopyThatIsKnownToBeOldFailsReadsUntilTheLossIsAccepted) {
+TEST_F(ShardRecovery, SingleCopyThatIsKnownToBeOldFailsReadsUntilARecovery) {
   create_shard({}, {.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
   const HostImage image = replicas_[0]->copy_host();
   ASSERT_OK(cluster_->write_block(pool_id_, 0, make_block(2)));
   restart_with_disk(*replicas_[0], image, CrashKind::kKill);
-  EXPECT_TRUE(wait_until_unavailable("fedpool pool accept-loss"));
+  EXPECT_TRUE(wait_until_unavailable("fedpool cluster recover"));
   EXPECT_EQ(read_block(), Block());
-  ASSERT_OK(accept_loss());
+  ASSERT_OK(cluster_->recover());
   EXPECT_EQ(read_block(), make_block(1));
 }
 

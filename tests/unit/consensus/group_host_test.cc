@@ -390,7 +390,7 @@ TEST_F(GroupHostTest, RecordedDestructionOutlastsOrdinaryTombstones) {
   EXPECT_TRUE(host.is_destroyed(kGroupId));
 }
 
-TEST_F(GroupHostTest, RebuildsOnlyAfterLostMajorityIsRemoved) {
+TEST_F(GroupHostTest, RebuildsOnlyOnRequestAfterTheLostVotersAreFenced) {
   create_group(12, 12);
   simulation.advance_time(1s);
   const std::vector<proto::ServerRef> voters = get_group().get_voters();
@@ -401,6 +401,20 @@ TEST_F(GroupHostTest, RebuildsOnlyAfterLostMajorityIsRemoved) {
     EXPECT_EQ(find_group(survivor)->get_leader(), std::nullopt);
     survivor.membership->remove_server(get_server_id(voters[index]));
   }
+  proto::ForgetServersRequest fence;
+  fence.set_should_fence(true);
+  proto::RebuildGroupRequest rebuild;
+  rebuild.set_group_id(to_number(kGroupId));
+  for (size_t index = 0; index < 3; ++index) fence.add_server_ids(voters[index].server_id());
+  *rebuild.mutable_lost_server_ids() = fence.server_ids();
+  const auto call_voter = [&](size_t index, const auto& request) {
+    return simulation.run_task(survivor.endpoint->call(voters[index].address(), request)).status();
+  };
+  EXPECT_THAT(call_voter(3, rebuild), has_error(absl::StatusCode::kFailedPrecondition, "not fenced"));
+  ASSERT_OK(call_voter(3, fence));
+  simulation.advance_time(30s);
+  EXPECT_EQ(find_group(survivor)->get_leader(), std::nullopt);
+  for (size_t index = 3; index < 6; ++index) ASSERT_OK(call_voter(index, rebuild));
   append_text("b");
   EXPECT_EQ(get_group().get_rebuild_count(), 0);  // Half of the voters have every commit.
   expect_replicas(6, "ab");

@@ -17,6 +17,7 @@ struct ApiCall {
   std::map<std::string, uint64_t> fields;
   std::string pool_name;  // Of the query; empty if it has none.
   bool is_dry_run = false;
+  bool requires_headroom = false;
   bool is_forced = false;
   uint32_t since_s = kDefaultSloDuration / 1s;
   Page page;

@@ -93,5 +93,62 @@ TEST_F(SloGap, KnownIssueReportsAreLostWithTheGatewayAndTheManager) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(read_count, 20), "read_count");
 }
 
+// The reports of a gateway that cannot reach the manager.
+class TrafficRelay : public SloGap {
+ protected:
+  void disconnect_gateway(const std::vector<SimulatedServer*>& servers) {
+    ProcessList processes;
+    for (SimulatedServer* server : servers) processes.push_back(&server->get_process());
+    cluster_.get_network().partition({&gateway_.get_process()}, processes);
+  }
+};
+
+TEST_F(TrafficRelay, FailedWritesDegradeThePoolAndMissWindows) {
+  const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
+  std::vector<SimulatedServer*> servers{cluster_.find_manager(pool_id_)};
+  for (const proto::ShardMember& replica : layout.shards(0).replicas())
+    servers.push_back(&cluster_.get_server(replica.server().name()));
+  disconnect_gateway(servers);
+  EXPECT_FALSE(cluster_.write_block(pool_id_, 0, make_block(1)).ok());
+  EXPECT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_DEGRADED, "requests keep failing", 5s));
+  const proto::SloTotals totals = wait_for_totals();
+  EXPECT_EQ(totals.error_count(), 1);
+  EXPECT_GT(totals.missed_count(), 0);
+}
+
+TEST_F(TrafficRelay, EachRequestCountsOnceAcrossTheEndOfThePartitionAndANewManager) {
+  disconnect_gateway({cluster_.find_manager(pool_id_)});
+  read_every_second(40);
+  EXPECT_GT(cluster_.get_pool_status(pool_id_).delivered_iops(), 0);
+  const proto::SloTotals totals = wait_for_totals();
+  EXPECT_EQ(totals.read_count(), 40);
+  EXPECT_EQ(totals.missed_count(), 0);
+
+  cluster_.get_network().heal_all();
+  restart_server(*cluster_.find_manager(pool_id_));
+  read_every_second(10);
+  EXPECT_EQ(wait_for_totals().read_count(), 50);
+}
+
+TEST_F(TrafficRelay, ReportThatAlsoArrivesDirectlyCountsOnce) {
+  proto::ReportTrafficRequest report;
+  report.set_pool_id(to_number(pool_id_));
+  report.set_session_id(1);
+  report.set_sequence(1);
+  report.set_read_count(1);
+  report.set_error_count(1);
+  report.set_requests_relay(true);
+  const proto::PoolStatus status = cluster_.get_pool_status(pool_id_);
+  std::set<std::string> names(status.members().begin(), status.members().end());
+  for (const proto::ServerRef& voter : status.voters()) names.insert(voter.name());
+  for (const std::string& name : names) {
+    const Address& address = cluster_.get_server(name).get_options().listen_address;
+    const auto receipt = cluster_.run_task(cluster_.get_admin_endpoint().call(address, report));
+    ASSERT_OK(receipt) << name;
+    EXPECT_GT(receipt->term(), 0) << name;
+  }
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).warnings(), testing::Contains("1 request failed in the last 30 s"));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -33,7 +33,8 @@ under "Lost data and wrong answers" in the README, with 8 scripts that were expe
   fewer racks than copies, ignoring it breaks guarantee 1; the planted bug `recovery.ignore_unnamed_holders` shows that. The plan waits in that case only.
   The remedy is to remove the silent server, which by itself is harmless now.
 - *A removed server can stay out of gossip.* It keeps its votes, so its peers must find it at a new address. 2 of the first 100 seeds of the
-  focus `mistaken_removals` failed on that. It is now listed while it drains.
+  focus `mistaken_removals` failed on that. It is now listed while it drains. 2 of 200 further seeds showed that the failure
+  detector must also keep looking for it.
 - *The change makes the code smaller.* It deleted the inference, but the plan, its execution, the command and the API are
   larger: `src` has about 1,000 more lines.
 

@@ -218,7 +218,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     if (!peer.is_call_pending && (is_recent || tick_count_ % kSlowHeartbeatTickCount == 0)) {
       start_heartbeat(peer, peer.state.server.address());
     }
-    if (peer.is_silent && !peer.state.is_removed && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
+    if (peer.is_silent && !peer.state.is_fenced && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
   }
 
   void notify_subscribers(Peer& peer) {
@@ -337,7 +337,7 @@ class HeartbeatMonitor final : public PeerMonitor {
       const Duration delay =
           membership_.get_fleet_size().scale_period(compute_backoff(kTickInterval, 8s, attempt_count));
       co_await sleep_for(runtime_, runtime_.get_random().add_jitter(delay));
-      if (!peer.is_silent || peer.state.is_removed) co_return;
+      if (!peer.is_silent || peer.state.is_fenced) co_return;
       const auto record = co_await membership_.locate_server(peer.state.server);
       if (record.ok() && record->server().address() != peer.state.server.address()) {
         start_heartbeat(peer, record->server().address());

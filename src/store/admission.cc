@@ -5,6 +5,8 @@
 namespace fedpool::store {
 namespace {
 
+constexpr uint64_t kUndoEntryBytes = std::max(UndoRecord::kMaxEncodedBytes, kEncodedObjectBytes);
+
 // The extents may also create their object, and split their leaves.
 uint64_t bound_index_bytes(uint64_t extent_count, uint64_t checksum_count) {
   const uint64_t extent_bytes = extent_count * kEncodedExtentBytes + checksum_count * kEncodedChecksumBytes;
@@ -13,15 +15,22 @@ uint64_t bound_index_bytes(uint64_t extent_count, uint64_t checksum_count) {
 
 // A replaced extent may be retained. Any other may divide the write's entry, and supersede each of its blocks.
 uint64_t bound_undo_bytes(const WriteRecord& write, bool may_have_undo_log) {
-  constexpr uint64_t kEntryBytes = std::max(UndoRecord::kMaxEncodedBytes, kEncodedObjectBytes);
-  uint64_t byte_count = write.is_reversible ? kEntryBytes + write.previous_checksums.size() * kEncodedChecksumBytes : 0;
+  uint64_t byte_count =
+      write.is_reversible ? kUndoEntryBytes + write.previous_checksums.size() * kEncodedChecksumBytes : 0;
   for (const StoredExtent& extent : write.previous) {
-    if (write.is_reversible) byte_count += write.replaces(extent.version) ? kEncodedExtentBytes : kEntryBytes;
+    if (write.is_reversible) byte_count += write.replaces(extent.version) ? kEncodedExtentBytes : kUndoEntryBytes;
     if (write.replaces(extent.version) || !may_have_undo_log) continue;
     byte_count +=
-        (write.has_data() ? extent.blocks.size() : 1) * (kEntryBytes + kEncodedExtentBytes + kEncodedChecksumBytes);
+        (write.has_data() ? extent.blocks.size() : 1) * (kUndoEntryBytes + kEncodedExtentBytes + kEncodedChecksumBytes);
   }
   return byte_count;
+}
+
+// Returns the undo bytes of one rewrite of the uncommitted writes, at most. Each rewrite retains an extent and its
+// checksums, even if the write has replaced unwritten blocks and so retains none.
+uint64_t bound_rewrite_bytes(uint64_t undo_bytes, uint64_t uncommitted_block_count) {
+  return undo_bytes + undo_bytes / kUndoEntryBytes * kEncodedExtentBytes +
+         uncommitted_block_count * kEncodedChecksumBytes;
 }
 
 // Returns by how much a write with data raises the sum of the used and the retained blocks, at most.
@@ -83,7 +92,9 @@ Result<Growth> admit_write(const WriteRecord& write, const StoreState& state, co
   const uint64_t undo_bytes = bound_undo_bytes(write, may_have_undo_log);
   const Growth growth{.data_blocks = write.checksums.size(),
                       .index_bytes = bound_index_bytes(extent_count, write.checksums.size()) + undo_bytes};
-  const uint64_t headroom_bytes = rewrite_count * (state.index.get_undo_bytes() + undo_bytes);
+  const uint64_t headroom_bytes =
+      rewrite_count * bound_rewrite_bytes(state.index.get_undo_bytes() + undo_bytes,
+                                          state.index.get_uncommitted_block_count() + write.checksums.size());
   return admit_index_growth(
       growth, write.blocks.size() > kMaxTransferBlocks || (!write.has_data() && write.previous.size() > 1), state,
       pending, geometry, headroom_bytes);

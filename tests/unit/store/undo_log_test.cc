@@ -187,6 +187,25 @@ TEST_F(UndoLogTest, FullIndexRefusesEachPriorityBeforeTheNextAndReleasesNothing)
   EXPECT_OK(write_reversibly(make_write({0, 1}, {2, write_count + 1}), /*watermark=*/{2, write_count}));
 }
 
+// A write to an unwritten block retains nothing, but each of its rewrites retains an extent.
+TEST_F(UndoLogTest, IndexHoldsThreeRewritesOfPipelinedWritesToUnwrittenBlocks) {
+  uint64_t block_count = 0;
+  for (;; ++block_count) {
+    BlockWrite block_write = make_write({block_count, block_count + 1}, {2, block_count + 1});
+    block_write.priority = WritePriority::kPipelined;
+    const Status status = write_reversibly(std::move(block_write));
+    if (status.ok()) continue;
+    ASSERT_THAT(status, simulation::has_error(absl::StatusCode::kResourceExhausted, "index is full"));
+    break;
+  }
+  ASSERT_GT(block_count, 256);
+  for (const uint64_t epoch : {3, 4, 5}) {
+    for (uint64_t block = 0; block < block_count; ++block) {
+      ASSERT_OK(write_reversibly(make_write({block, block + 1}, {epoch, block + 1})));
+    }
+  }
+}
+
 // Concurrent writes and trims in any order of versions, with crashes.
 class UndoLogCrashTest : public testing::TestWithParam<uint64_t>, protected StoreHarness {
  protected:

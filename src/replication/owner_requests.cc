@@ -357,6 +357,7 @@ Task<Result<proto::TurnRequest::Response>> serve_turn(Member& member, proto::Tur
 
 Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::SealRequest request) {
   const VolumeId volume_id{request.volume_id()};
+  if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   if (!can_serve_epoch(member, request.epoch())) co_return make_inactive_error(member.get_grant_id());
   if (check_epoch(member, volume_id, request.epoch()) != ReplyStatus::kOk) {
     co_return absl::FailedPreconditionError(fmt::format("epoch={:x} is not the member's epoch", request.epoch()));

@@ -48,6 +48,8 @@ class GroupReplica final : public Group {
   void bootstrap_group(std::string snapshot, std::vector<proto::ServerRef> preferred_voters, Bootstrap bootstrap);
   void handle_message(const proto::RaftMessage& message);
   void handle_evidence_change();
+  // See proto::RebuildGroupRequest.
+  void permit_rebuild(const std::set<ServerId>& lost_ids, const std::set<ServerId>& skipped_ids);
   void record_free_bytes(ServerId server_id, uint64_t free_bytes);
   // Returns false if this server still leads although another voter could.
   bool transfer_leadership();
@@ -146,6 +148,7 @@ class GroupReplica final : public Group {
   std::string notified_config_;
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
   std::set<std::string> awaited_servers_;
+  std::set<ServerId> skipped_ids_;  // See proto::RebuildGroupRequest.
   std::optional<ReplicaOwner::StopReason> stop_reason_;
   LeadershipPtr leadership_;
   std::optional<VoterMaintainer> maintainer_;  // Present together with leadership_.

@@ -218,7 +218,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     if (!peer.is_call_pending && (is_recent || tick_count_ % kSlowHeartbeatTickCount == 0)) {
       start_heartbeat(peer, peer.state.server.address());
     }
-    if (peer.is_silent && !peer.state.is_removed && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
+    if (peer.is_silent && !peer.state.is_fenced && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
   }
 
   void notify_subscribers(Peer& peer) {
@@ -264,7 +264,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   void start_heartbeat(Peer& peer, const Address& address) {
-    if (!peer.state.is_removed) peer.calls.spawn(send_heartbeat(peer, address));
+    if (!peer.state.is_fenced) peer.calls.spawn(send_heartbeat(peer, address));
   }
 
   Task<> send_heartbeat(Peer& peer, Address address) {
@@ -337,7 +337,7 @@ class HeartbeatMonitor final : public PeerMonitor {
       const Duration delay =
           membership_.get_fleet_size().scale_period(compute_backoff(kTickInterval, 8s, attempt_count));
       co_await sleep_for(runtime_, runtime_.get_random().add_jitter(delay));
-      if (!peer.is_silent || peer.state.is_removed) co_return;
+      if (!peer.is_silent || peer.state.is_fenced) co_return;
       const auto record = co_await membership_.locate_server(peer.state.server);
       if (record.ok() && record->server().address() != peer.state.server.address()) {
         start_heartbeat(peer, record->server().address());
@@ -354,8 +354,9 @@ class HeartbeatMonitor final : public PeerMonitor {
   void update_liveness(Peer& peer) {
     PeerState& state = peer.state;
     if (membership_.is_removed(get_server_id(state.server))) update_field(peer, state.is_removed, true);
+    if (state.is_removed) update_field(peer, state.is_fenced, membership_.is_fenced(get_server_id(state.server)));
     if (state.is_responsive && peer.missed_tick_count == 0) state.silent_since = runtime_.get_time();
-    update_field(peer, state.is_responsive, !state.is_removed && !peer.is_disk_stalled && !peer.is_silent);
+    update_field(peer, state.is_responsive, !state.is_fenced && !peer.is_disk_stalled && !peer.is_silent);
   }
 
   template <typename Value>

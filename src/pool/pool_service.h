@@ -26,7 +26,8 @@ class PoolService {
   // Returns whether a majority of the voters confirms promptly that this server is the manager.
   Task<bool> confirm_manager(PoolId pool_id);
   [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
-  void relay_attachments(const proto::ReportTrafficRequest& report, const rpc::Link& link);
+  ResponseTask<proto::ReportTrafficRequest> relay_report(proto::ReportTrafficRequest report,
+                                                         proto::GatewaySession session);
 
   // For the methods that only the manager serves.
   template <typename Request>
@@ -34,9 +35,7 @@ class PoolService {
   ResponseTask<proto::GetConfigBoundRequest> handle_request(proto::GetConfigBoundRequest request);
   ResponseTask<proto::CreatePoolRequest> handle_request(proto::CreatePoolRequest request);
   ResponseTask<proto::StartPoolRequest> handle_request(proto::StartPoolRequest request);
-  ResponseTask<proto::DeleteVoterlessPoolRequest> handle_request(proto::DeleteVoterlessPoolRequest request);
   ResponseTask<proto::RecordPoolDeletionRequest> handle_request(proto::RecordPoolDeletionRequest request);
-  ResponseTask<proto::FindRemovedServersRequest> handle_request(proto::FindRemovedServersRequest request);
   ResponseTask<proto::GetPoolStatusRequest> handle_request(proto::GetPoolStatusRequest request);
   ResponseTask<proto::ListPoolEventsRequest> handle_request(proto::ListPoolEventsRequest request);
   ResponseTask<proto::GetPoolLayoutRequest> handle_request(proto::GetPoolLayoutRequest request);
@@ -47,7 +46,6 @@ class PoolService {
   const MemberAgent& agent_;
   PoolVoter::Index voters_;
   LayoutService layouts_{server_, agent_, std::bind_front(&PoolService::find_voter, this)};
-  TaskScope relay_calls_;
   rpc::Registration group_kind_;
   std::vector<rpc::Registration> registrations_;
 };

@@ -19,7 +19,7 @@ add_executable(simulation_self_test ${self_test_sources})
 target_link_libraries(simulation_self_test PRIVATE fedpool_history fedpool_test_support)
 add_test(NAME simulation_self_test COMMAND simulation_self_test)
 
-add_simulation_library(fedpool_simulated_cluster cluster fedpool_simulated_runtime fedpool_admin)
+add_simulation_library(fedpool_simulated_cluster cluster fedpool_simulated_runtime fedpool_admin fedpool_nbd)
 
 file(GLOB cluster_test_sources CONFIGURE_DEPENDS tests/*.cc)
 if(cluster_test_sources)
@@ -55,7 +55,7 @@ else()
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
-                late_volumes declarations old_disks full_disks)
+                late_volumes declarations old_disks full_disks mistaken_removals connections)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   # See journal/bugs/disk_identity/rebooted-replicas-wait-in-move.md.
@@ -72,7 +72,8 @@ else()
     resume_without_fence)
   add_planted_bug_test(old_disks "not linearizable" server.ignore_host_record)
   add_planted_bug_test(slow_takeovers "" fence_ignores_running_writes)
-  add_planted_bug_test(lost_racks "" pool.removal_lowers_copies pool.removal_accepts_loss pool.status_skips_inspection)
+  add_planted_bug_test(lost_racks "" pool.removal_lowers_copies pool.status_skips_inspection)
+  add_planted_bug_test(mistaken_removals "" pool.removal_changes_quorum consensus.removal_changes_quorum)
   add_planted_bug_test(declarations "" consensus.ignore_changed_rack market.keep_grants_above_limit)
   add_planted_bug_test(failed_writes "" show_aborted_write)
   add_planted_bug_test(failed_writes "not linearizable" accept_void_version --irreversible-writes)
@@ -83,5 +84,9 @@ else()
   add_planted_bug_test(absent_racks "unreadable with a majority" recovery_ignores_racks pool.ignore_disk_evidence)
   add_planted_bug_test(slow_repairs "unreadable with a majority" pool.destination_votes_at_once)
   add_planted_bug_test(many_gateways "unavailable despite a standby" fence_without_turn)
+  add_planted_bug_test(
+    connections "not linearizable"
+    nbd.skip_probe nbd.ignore_close nbd.ignore_later_read nbd.ignore_later_write nbd.overtake_closed_connection
+    nbd.no_grace_period nbd.endless_grace_period)
   add_planted_bug_test(none "liveness" ignore_black_hole)
 endif()

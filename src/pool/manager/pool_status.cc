@@ -29,6 +29,7 @@ std::string format_names(const NameSet& names) {
 struct Problem {
   size_t shard_count = 0;
   size_t moving_count = 0;
+  size_t unreadable_count = 0;  // Not included in moving_count.
   NameSet silent_servers;
   NameSet lost_servers;
   NameSet maintained_servers;
@@ -40,7 +41,6 @@ struct Problem {
 
   void add_shard(const proto::ShardRecord& shard, const Observations& observations) {
     ++shard_count;
-    moving_count += is_moving(shard) ? 1 : 0;
     if (shortfall.empty()) shortfall = observations.shards[shard.shard_index()].replica_auctions.reason;
     add_servers(list_replicas(shard), observations);
   }
@@ -81,24 +81,36 @@ struct Problem {
   }
 
   [[nodiscard]] std::string describe_repair() const {
-    if (!shortfall.empty()) return "; " + shortfall;
-    if (moving_count > 0) return "; the repair is in progress";
-    return silent_servers.empty() ? "" : "; the repair starts after the grace period";
+    std::string text;
+    if (!shortfall.empty()) {
+      text = "; " + shortfall;
+    } else if (moving_count > 0) {
+      text = "; the repair is in progress";
+    } else if (!silent_servers.empty() && unreadable_count < shard_count) {
+      text = "; the repair starts after the grace period";
+    }
+    if (unreadable_count == 0) return text;
+    return fmt::format("{}; {} cannot be repaired without a read quorum", text,
+                       format_count(unreadable_count, "shard"));
+  }
+
+  [[nodiscard]] const char* describe_recovery() const {
+    return lost_servers.empty() ? "" : "; `fedpool cluster recover` continues without removed servers";
   }
 
   [[nodiscard]] std::string describe_quorum_remedy() const {
     if (silent_servers.empty() && lost_servers.empty()) return "";
-    if (!restarted_servers.empty()) return fmt::format("; if this lasts, {}", kConfirmationRemedy);
+    if (!restarted_servers.empty())
+      return fmt::format("; if this lasts, {}{}", kConfirmationRemedy, describe_recovery());
     if (!suspended_servers.empty())
       return "; restore the servers, or start the rebooted one at its former address and host, with its host record";
-    return "; restore the servers, or declare them permanently gone with `fedpool server remove`";
+    return fmt::format("; restore the servers or, {}", kRecoveryRemedy);
   }
 };
 
 struct Problems {
   Problem lost;
   Problem with_accepted_loss;
-  Problem on_removed_servers;
   Problem unconfirmed;
   Problem unreadable;
   Problem unwritable;
@@ -119,9 +131,7 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
                                                        quorum.count_racks(current & quorum.get_next_replicas()))});
   const ShardAvailability availability = get_shard_availability(quorum, observations);
   if (availability == ShardAvailability::kReadOnly) problems.unwritable.add_shard(shard, observations);
-  if (availability == ShardAvailability::kLost && has_removed_sources(quorum, observations)) {
-    problems.on_removed_servers.add_shard(shard, observations);
-  } else if (availability == ShardAvailability::kLost && shard.is_loss_accepted()) {
+  if (availability == ShardAvailability::kLost && shard.is_loss_accepted()) {
     problems.with_accepted_loss.add_shard(shard, observations);
   } else if (availability > ShardAvailability::kReadOnly) {
     Problem& outage = availability == ShardAvailability::kLost          ? problems.lost
@@ -141,6 +151,11 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
   }
   Problem& problem = problems.by_copy_count[copy_count];
   problem.add_shard(shard, observations);
+  if (availability > ShardAvailability::kReadOnly) {
+    ++problem.unreadable_count;
+  } else if (is_moving(shard)) {
+    ++problem.moving_count;
+  }
   problem.lacks_replicas |= quorum.get_replicas().count() < state.get_target().copies();
   problem.has_shared_rack |= quorum.count_racks(quorum.get_replicas()) < quorum.get_replicas().count();
 }
@@ -161,19 +176,17 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
     return problem.shortfall.empty() ? "the manager is acquiring the grants" : problem.shortfall;
   };
   add_problem(problems.lost, proto::POOL_STATE_UNAVAILABLE,
-              fmt::format("may have lost acknowledged writes: {}; `fedpool pool accept-loss` continues without them",
+              fmt::format("may have lost acknowledged writes: {}; `fedpool cluster recover` continues without them",
                           problems.lost.describe_servers("their disks are older than those writes")));
   add_problem(problems.with_accepted_loss, proto::POOL_STATE_UNAVAILABLE,
               "have an accepted loss, and wait for a new replica; " + describe_growth(problems.with_accepted_loss));
   add_problem(problems.unconfirmed, proto::POOL_STATE_UNAVAILABLE,
-              fmt::format("cannot tell whether a rebooted server has an old disk: {}; {}",
-                          problems.unconfirmed.describe_servers(), kConfirmationRemedy));
+              fmt::format("cannot tell whether a rebooted server has an old disk: {}; {}{}",
+                          problems.unconfirmed.describe_servers(), kConfirmationRemedy,
+                          problems.unconfirmed.describe_recovery()));
   add_problem(problems.unreadable, proto::POOL_STATE_UNAVAILABLE,
               fmt::format("have no read quorum: {}{}", problems.unreadable.describe_servers(),
                           problems.unreadable.describe_quorum_remedy()));
-  add_problem(problems.on_removed_servers, proto::POOL_STATE_DEGRADED,
-              "have their data on removed servers that have returned; keep them running until they exit" +
-                  problems.on_removed_servers.describe_repair());
   add_problem(problems.unwritable, proto::POOL_STATE_DEGRADED,
               fmt::format("serve reads but no writes, because too few racks can store a copy: {}",
                           problems.unwritable.describe_servers()));
@@ -386,7 +399,7 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
                fmt::format("requests keep failing: {} in the last {}; the gateways log the causes",
                            format_count(traffic.error_count), window));
   } else if (traffic.error_count > 0) {
-    status.add_warnings(fmt::format("{} requests failed in the last {}", format_count(traffic.error_count), window));
+    status.add_warnings(fmt::format("{} failed in the last {}", format_count(traffic.error_count, "request"), window));
   }
   if (!traffic.has_missed_p99()) return;
   add_reason(status, proto::POOL_STATE_DEGRADED,

@@ -17,7 +17,7 @@ std::string describe_election_remedy(const consensus::Group& group) {
   std::set<std::string> names;
   for (const proto::ServerRef& voter : group.list_unconfirmed_voters()) names.insert(voter.name());
   if (names.empty()) {
-    return "restart a majority of the voters or declare the lost ones permanently gone with `fedpool server remove`";
+    return fmt::format("restart a majority of the voters or, {}", kRecoveryRemedy);
   }
   return fmt::format("{}; rebooted voters that may have an old disk: {}", kConfirmationRemedy, fmt::join(names, ", "));
 }
@@ -69,9 +69,8 @@ void PoolVoter::handle_voter_change() {
 void PoolVoter::handle_quorum_return(const proto::ServerRef& leader) {
   if (manager_) return manager_->handle_quorum_return();
   tasks_.spawn([this, address = leader.address()]() -> Task<> {
-    proto::RelayAttachmentsRequest request;
+    proto::ReportQuorumReturnRequest request;
     request.set_pool_id(to_number(pool_id_));
-    request.set_has_lost_quorum(true);
     (co_await server_.endpoint.call(address, request)).IgnoreError();
   });
 }

@@ -31,14 +31,20 @@ struct HistoryOperation {
   int64_t start_time = 0;
   int64_t end_time = kNoEndTime;
   std::string client;
+  size_t connection_index = 0;  // For check_connection_order().
 
   [[nodiscard]] std::string_view get_kind_name() const { return kKindNames.at(static_cast<size_t>(kind)); }
 };
+
+// Returns the part of each operation in each of its blocks.
+std::vector<HistoryOperation> split_at_blocks(std::span<const HistoryOperation> history);
 
 // Checks that every block of one volume behaves as a linearizable register whose sectors are read and written together
 // atomically. Values may repeat, but the search is fastest if each write has its own.
 // Fails with kDataLoss and an excerpt that ends at the first impossible read, or with kResourceExhausted if one block
 // has too many concurrent writes to decide.
 Status check_linearizability(std::span<const HistoryOperation> history);
+// Equals check_linearizability(history).ok(), and saves the searches for the excerpt.
+bool is_linearizable(std::span<const HistoryOperation> history);
 
 }  // namespace fedpool::simulation

@@ -17,9 +17,8 @@ std::string describe_servers(RunContext& context, const SimulatedGateway& gatewa
 
 enum class OperatorStep {
   kNone,
-  kConfirmation,    // A rebooted server and the lost disks may have been a quorum.
-  kRemoval,         // A Raft group has no majority without the erased disks.
-  kLossAcceptance,  // The lost disks alone may have been a write quorum.
+  kConfirmation,  // A rebooted server and the lost disks may have been a quorum.
+  kRemoval,       // A Raft group has no majority without the lost disks, or those may have been a write quorum.
 };
 
 // Returns the strongest step that the cluster may need while all its servers run.
@@ -27,11 +26,7 @@ OperatorStep find_permitted_operator_step(RunContext& context);
 
 using ShardSet = std::set<std::pair<PoolId, uint32_t>>;
 
-// Returns the shards that make find_permitted_operator_step() return kLossAcceptance.
+// Returns the shards in which absent disks alone may have been a write quorum.
 ShardSet list_shards_with_lost_quorum(RunContext& context);
-
-// Returns the shards that `lost_servers` alone could have moved among themselves and written. The survivors cannot
-// exclude that, and must wait for `pool accept-loss`.
-ShardSet list_undecidable_shards(RunContext& context, const std::vector<SimulatedServer*>& lost_servers);
 
 }  // namespace fedpool::simulation

@@ -31,6 +31,12 @@ class LostDirectory : public testing::Test {
     cluster.advance_time(10s);
   }
 
+  Status recover_directory() {
+    const proto::RecoveryPlan plan = cluster.plan_recovery().value();
+    EXPECT_EQ(plan.directory().action(), proto::GroupRecovery::RECREATE);
+    return cluster.confirm_recovery(plan);
+  }
+
   void pause_pool() {
     for (SimulatedServer& server : cluster.get_servers()) {
       if (!server.is_serving()) continue;
@@ -62,7 +68,7 @@ TEST_F(LostDirectory, ListsAPoolThatHasNoManagerToRegisterIt) {
   member->resume();
   cluster.advance_time(30s);
   admin::AdminClient& admin = cluster.get_admin();
-  ASSERT_OK(cluster.run_task(admin.initialize_cluster()));
+  ASSERT_OK(recover_directory());
   cluster.advance_time(30s);
   const std::vector<proto::PoolStatus> pools = cluster.run_task(admin.list_pools()).value();
   ASSERT_EQ(pools.size(), 1);
@@ -74,7 +80,7 @@ TEST_F(LostDirectory, KeepsTheNameOfAPoolWhoseServersAreSilent) {
   remove_directory_voters();
   pause_pool();
   cluster.advance_time(30s);
-  ASSERT_OK(cluster.run_task(cluster.get_admin().initialize_cluster()));
+  ASSERT_OK(recover_directory());
   cluster.advance_time(30s);
   EXPECT_THAT(create_pool("db"), has_error(StatusCode::kFailedPrecondition, "restart or remove"));
   for (SimulatedServer* server : paused_servers) server->resume();
@@ -84,17 +90,42 @@ TEST_F(LostDirectory, KeepsTheNameOfAPoolWhoseServersAreSilent) {
   EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(7));
 
   // A later leader waits for no server.
-  const consensus::GroupId group_id{to_number(cluster.get_directory_group_id()) + 1};
-  cluster.find_leader(group_id)->crash();
+  cluster.find_leader(cluster.get_directory_group_id())->crash();
   cluster.advance_time(30s);
   EXPECT_OK(create_pool("other"));
 }
 
+// The silent server keeps the new directory from learning every name.
+TEST_F(LostDirectory, ListsNoDeletedPoolForAMemberThatHasMissedTheDeletion) {
+  SimulatedServer& unrelated_server = cluster.add_server("rack-0");
+  cluster.advance_time(10s);
+  unrelated_server.crash();
+  remove_directory_voters();
+  ASSERT_OK(recover_directory());
+  cluster.advance_time(2min);
+  SimulatedServer& member = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
+  member.crash();
+  cluster.advance_time(5s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)));
+  cluster.advance_time(8s);
+  member.start();
+  for (int step = 0; step < 150; ++step) {
+    cluster.advance_time(200ms);
+    ASSERT_THAT(cluster.run_task(cluster.get_admin().list_pools()).value(), testing::IsEmpty());
+  }
+}
+
 TEST_F(LostDirectory, KeepsTheNameOfAPoolThatHasYetToRegister) {
   remove_directory_voters();
-  ASSERT_OK(cluster.run_task(cluster.get_admin().initialize_cluster()));
+  ASSERT_OK(recover_directory());
   EXPECT_FALSE(create_pool("db").ok());
   EXPECT_OK(create_pool("other"));
+}
+
+TEST_F(LostDirectory, IsNotCreatedByARepeatedInitialization) {
+  remove_directory_voters();
+  EXPECT_FALSE(cluster.run_task(cluster.get_admin().initialize_cluster()).value().is_new);
+  EXPECT_THAT(create_pool("other"), has_error(StatusCode::kUnavailable, "fedpool cluster recover"));
 }
 
 TEST_F(LostDirectory, IsNotCreatedByAMinorityOfTheServers) {
@@ -102,8 +133,7 @@ TEST_F(LostDirectory, IsNotCreatedByAMinorityOfTheServers) {
   for (SimulatedServer& server : cluster.get_servers() | std::views::drop(10)) {
     if (server.is_serving()) server.pause();
   }
-  EXPECT_THAT(cluster.run_task(cluster.get_admin().initialize_cluster()),
-              has_error(StatusCode::kAborted, "initialized separately"));
+  EXPECT_THAT(recover_directory(), has_error(StatusCode::kUnavailable, "initialized separately"));
 }
 
 // The parameter says whether the directory is created anew first.
@@ -131,11 +161,11 @@ TEST_P(RemovalAfterLostDirectory, FindsAServerThatOnlyAPoolKnows) {
     server->start();
   }
   cluster.advance_time(20s);
-  if (GetParam()) ASSERT_OK(cluster.run_task(cluster.get_admin().initialize_cluster()));
+  if (GetParam()) ASSERT_OK(recover_directory());
   EXPECT_OK(cluster.run_task(cluster.get_admin().remove_server(member.get_name())));
 }
 
-INSTANTIATE_TEST_SUITE_P(WithOrWithoutInit, RemovalAfterLostDirectory, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(WithOrWithoutRecovery, RemovalAfterLostDirectory, testing::Bool());
 
 TEST(LostDirectoryAndVoters, StatusNamesTheRemedyAndTheTarget) {
   LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 4});
@@ -151,7 +181,7 @@ TEST(LostDirectoryAndVoters, StatusNamesTheRemedyAndTheTarget) {
   cluster.advance_time(10s);
   const Result<proto::PoolStatus> status = cluster.run_task(cluster.get_admin().get_pool("db"));
   ASSERT_OK(status);
-  EXPECT_THAT(status->reasons(), testing::Contains(testing::HasSubstr("fedpool cluster init")));
+  EXPECT_THAT(status->reasons(), testing::Contains(testing::HasSubstr("fedpool cluster recover")));
   EXPECT_EQ(status->target().copies(), 5);
 }
 

@@ -135,7 +135,7 @@ TEST(Rebuild, SucceedsOnAServerThatHasCaughtUpWithAnOldDisk) {
   survivor.start();
   cluster.advance_time(30s);
   for (const char* name : {"server-1", "server-2"}) cluster.get_server(name).crash();
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({"server-1", "server-2"})));
+  ASSERT_OK(remove_and_recover(cluster, {"server-1", "server-2"}));
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 1min));
   EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
 }
@@ -227,7 +227,7 @@ TEST(Rebuild, RecreatesAGroupInALargeFleetWhoseMembersListAFormerVoter) {
     server->crash();
     lost_names.push_back(server->get_name());
   }
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(lost_names)));
+  ASSERT_OK(remove_and_recover(cluster, lost_names));
   expect_one_group(cluster, get_group_id(pool_id));
 }
 
@@ -248,6 +248,8 @@ class RecreatedGroup : public testing::Test {
     for (const SimulatedServer* voter : list_voters(cluster, pool_id)) lost_names.insert(voter->get_name());
     for (const std::string& name : lost_names) cluster.get_server(name).crash();
     ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({lost_names.begin(), lost_names.end()})));
+    plan = cluster.plan_recovery().value();
+    ASSERT_OK(cluster.confirm_recovery(plan));
     expect_one_group(cluster, get_group_id(pool_id));
     cluster.advance_time(1min);
     cluster.refresh_join_addresses();
@@ -258,6 +260,7 @@ class RecreatedGroup : public testing::Test {
   LoadedCluster cluster{{.seed = 11, .rack_count = 8, .servers_per_rack = 7}};
   PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = 40 * kMiB, .iops = 100});
   std::set<std::string> lost_names;
+  proto::RecoveryPlan plan;
 };
 
 // The parameter says whether the planted bug is enabled.
@@ -283,18 +286,18 @@ TEST_P(RecreatedGroupSearch, FindsAReplicaThatNoRosterNames) {
   }
   for (const int index : {0, 1}) lost_names.insert(get_replica(index)->get_name());
   destroy_servers();
-  // The standby was a voter too, so it and the two replicas may have been the only holders of a write.
-  const Status status = cluster.run_task(cluster.get_admin().accept_loss("db"));
-  const Result<Block> block = cluster.read_block(pool_id, 0, 1);
-  EXPECT_EQ(status.ok() && block.value_or(Block()) == make_block(7), !GetParam()) << status << block.status();
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()) == make_block(7), !GetParam());
 }
 
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutBug, RecreatedGroupSearch, testing::Bool());
 
-TEST_F(RecreatedGroup, DoesNotReplaceALostShardWithZeros) {
+TEST_F(RecreatedGroup, ReplacesALostShardWithZerosOnlyUnderAPlanThatSaysSo) {
   destroy_servers();
-  EXPECT_FALSE(cluster.read_block(pool_id, 0, 1).ok());
-  EXPECT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_UNAVAILABLE);
+  ASSERT_EQ(plan.pools_size(), 1);
+  const auto shard = std::ranges::find(plan.pools(0).shards(), 0, &proto::ShardRecovery::shard_index);
+  ASSERT_NE(shard, plan.pools(0).shards().end());
+  EXPECT_TRUE(shard->may_lack_writes());
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(0));
 }
 
 // The parameter says whether the volume grows instead of being created.
@@ -316,7 +319,7 @@ TEST_P(RebuildFromOneRack, KeepsTheVolumeOfAnAcknowledgedWrite) {
   survivor.start();
   cluster.advance_time(10s);
   ASSERT_OK(cluster.run_task(admin.remove_servers({voters[0]->get_name(), voters[1]->get_name()})));
-  ASSERT_OK(cluster.run_task(admin.confirm_running_servers()));
+  ASSERT_OK(cluster.recover());
   cluster.advance_time(30s);
   cluster.add_gateway();
   const Result<Block> block = cluster.read_block(pool_id, 1, 1);
@@ -344,6 +347,7 @@ TEST(HalfOfTheVoters, TakesNoLogOfALeaderWithoutAQuorumAsEvidence) {
     for (const ServerId server_id : lost_ids) server->get_instance()->get_membership().remove_server(server_id);
   }
   cluster.advance_time(20s);
+  ASSERT_OK(cluster.recover());
   expect_one_group(cluster, get_group_id(pool_id), 1);
 }
 
@@ -351,9 +355,9 @@ TEST(HalfOfTheVoters, TakesNoLogOfALeaderWithoutAQuorumAsEvidence) {
 using Rebuild = testing::TestWithParam<bool>;
 INSTANTIATE_TEST_SUITE_P(LostOrRebooted, Rebuild, testing::Bool());
 
-TEST_P(Rebuild, WaitsForASilentServerAndNamesIt) {
+TEST_P(Rebuild, DoesNotWaitForAnUnrelatedSilentServer) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
-  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 5});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
   std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
   const std::vector<SimulatedServer*> directory_voters = list_voters(cluster, cluster.get_directory_group_id());
   std::ranges::sort(voters, {}, [&](SimulatedServer* voter) { return std::ranges::count(directory_voters, voter); });
@@ -369,8 +373,12 @@ TEST_P(Rebuild, WaitsForASilentServerAndNamesIt) {
   cluster.advance_time(20s);
   const Result<proto::PoolStatus> status = cluster.run_task(cluster.get_admin().get_pool("db"));
   ASSERT_OK(status);
-  EXPECT_THAT(status->reasons(), testing::Contains(testing::EndsWith("restart or remove server-32")));
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_server("server-32")));
+  EXPECT_THAT(status->reasons(), testing::Contains(testing::HasSubstr("fedpool cluster recover")));
+  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
+  ASSERT_EQ(plan.pools_size(), 1);
+  ASSERT_EQ(plan.silent_servers_size(), 1);
+  EXPECT_EQ(plan.silent_servers(0).name(), "server-32");
+  ASSERT_OK(cluster.confirm_recovery(plan));
   expect_one_group(cluster, get_group_id(pool_id), 1);
 }
 

@@ -31,7 +31,7 @@ class GroupRebuild : public testing::Test {
 
   void expect_recovery(const std::vector<std::string>& destroyed_names) {
     cluster_.advance_time(10s);
-    ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_servers(destroyed_names)));
+    ASSERT_OK(remove_and_recover(cluster_, destroyed_names));
     for (const char* rack : {"rack-3", "rack-4"}) cluster_.add_server(rack);
     ASSERT_TRUE(wait_for_state(cluster_, pool_id_, proto::POOL_STATE_HEALTHY, "", 2min));
     EXPECT_EQ(cluster_.read_block(pool_id_, 0).value(), make_block(1));

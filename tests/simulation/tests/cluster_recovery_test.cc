@@ -88,7 +88,7 @@ TEST_P(InterruptedRecovery, ContinuesUnderTheSamePlanId) {
   // The last state of the recovery, after which nothing remains to be repeated.
   std::ignore = cluster_.wait_until(
       [&] {
-        return cluster_.get_pool_layout(second_id_).shards().size() > 0 &&
+        return !cluster_.get_pool_layout(second_id_).shards().empty() &&
                cluster_.get_pool_layout(second_id_).shards(0).replicas_size() == 1;
       },
       GetParam() * 1s);

@@ -19,6 +19,7 @@ Read these first:
 | | [resumption](resumption.md) | Serving after a reboot without a manager |
 | | [host-record](host-record.md) | Detecting an old disk across a reboot |
 | | [reserved-space](reserved-space.md) | Undo space per grant; nothing borrows space |
+| | [settlement-plan](settlement-plan.md) | The settlement as a pure function, checked exhaustively |
 | | [failed-writes](failed-writes.md) | Void versions without a timer; fair turns for gateways; export names |
 | | [shared-gateway](shared-gateway.md) | Memory and pacing of large requests |
 | | [wide-pools](wide-pools.md) | Catalog deltas, shard bitmaps and shared lookups |
@@ -81,6 +82,8 @@ Read these first:
 | Verification | [simulation](simulation.md) | The seeded simulator and the bugs that it found |
 | | [judging-by-promises](judging-by-promises.md) | Checks without the product's quorum rules, and verdicts on the proofs |
 | | [slo-evaluation](slo-evaluation.md) | Incompressible data, full disks and aging by tenant requests |
+| | [one-test-harness](one-test-harness.md) | One fleet class; [what became of each script](deleted-reproduction-scripts.md) |
+| | [simulated-front-ends](simulated-front-ends.md) | NBD connections in the simulator |
 | | [history-check](history-check.md) | Recorded client histories on real processes |
 | | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |
 | Releases | [fix-costs](fix-costs.md) | What the fixes of 0.4.1 cost in speed |

@@ -136,3 +136,9 @@ every 20 ms instead. ThreadSanitizer covered `base`, `runtime`, `rpc`, `client` 
   racks than copies.
 - In one history of seed 402, a paused server died of SIGHUP when the shell that had started the run exited. A paused `sleep`
   does the same. That history passed in the foreground. This may also explain the silent server under [Findings](#findings).
+
+## Host records and the explicit recovery
+
+An independent check recorded 174 histories with 509 faults and 9 million operations, on seven builds up to 150a2c0, and found no broken promise. As a
+control, it restored a host record under `--trust-host-record`, and the checker reported the violation. Its schedules are in commit 06196796, which is in the
+history but not in the tree. They missed [two ways to lose a write](bugs/group_rebuild/recovery-misses-stopped-holder.md) that a review of the code found.

@@ -6,6 +6,7 @@
 
 #include "base/name_list.h"
 #include "base/test_hooks.h"
+#include "pool/manager/pool_status.h"
 #include "replication/write_history.h"
 #include "runtime/parallel.h"
 
@@ -30,7 +31,7 @@ ServerNames find_missing_majorities(const ManagerContext& context, const ServerI
     const replication::ShardQuorum quorum(shard.config());
     const replication::MemberSet missing = quorum.select_members([&](const proto::ShardMember& member) {
       const ServerId server_id = get_server_id(member.server());
-      return !answered_ids.contains(server_id) && !context.server.membership.is_removed(server_id);
+      return !answered_ids.contains(server_id) && !context.server.membership.is_fenced(server_id);
     });
     if (!replication::WriteHistory(quorum).may_be_majority(missing)) continue;
     for (const size_t index : replication::MemberIndices(missing)) {
@@ -76,8 +77,8 @@ Confirmation check_racks(const ManagerContext& context, const ServerIds& stored_
 Status check_majorities(const ManagerContext& context, const ServerIds& stored_ids) {
   const ServerNames names = find_missing_majorities(context, stored_ids);
   if (names.empty()) return absl::OkStatus();
-  return make_unconfirmed_error(context, "a majority of a shard has not stored it; restart or remove " +
-                                             format_name_list(names, kMaxListedNameCount));
+  return make_unconfirmed_error(context, fmt::format("a majority of a shard has not stored it; restart {} or, {}",
+                                                     format_name_list(names, kMaxListedNameCount), kRecoveryRemedy));
 }
 
 ServerIds select_members(const ManagerContext& context, const std::function<bool(const MemberView&)>& predicate) {
@@ -169,9 +170,9 @@ Task<Status> check_deletion_quorum(ManagerContext& context) {
   const ServerNames names = find_missing_majorities(context, answered_ids);
   if (names.empty()) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(
-      fmt::format("a majority of a shard of pool {} does not answer, and could serve the deleted data; restart or "
-                  "remove {}, or delete with --force",
-                  context.state.get_header().name(), format_name_list(names, kMaxListedNameCount)));
+      fmt::format("a majority of a shard of pool {} does not answer, and could serve the deleted data; delete with "
+                  "--force, or restart {} or, {}",
+                  context.state.get_header().name(), format_name_list(names, kMaxListedNameCount), kRecoveryRemedy));
 }
 
 bool has_silent_majority(const ManagerContext& context) {

@@ -16,18 +16,20 @@ enum class FaultOverlap {
 // Narrows the scenarios to a combination that is rare among all seeds.
 enum class Focus {
   kNone,
-  kSmallGroups,     // Three voters that crash, lose their disks and are replaced, also while a pool is created.
-  kSmallMetadata,   // Pools that outgrow the metadata map of the smallest disks, and then lose servers.
-  kContention,      // Three gateways on one volume, with a stalled or slow disk.
-  kIdentities,      // New addresses, empty disks and changes of the copy count.
-  kLostVoters,      // Every voter of a pool is destroyed and removed.
-  kFormerVoters,    // Old disks of founders, and of voters whose fellow voters have been replaced.
-  kLargeFleet,      // Every process behaves as in a large fleet.
-  kSkew,            // Lasting traffic to few shards, which shifts grants.
-  kTwoCopies,       // Two copies that move, with unacknowledged writes, corruption and restarts.
-  kStaleLayouts,    // Few copies that move or change their address while gateways are cut off, in a large fleet.
-  kSlowTakeovers,   // Gateways that depose each other while their writes are running on slow disks.
-  kDamagedBlocks,   // Restarts with corrupt or unreadable blocks, also on disks with a mirrored journal.
+  kSmallGroups,    // Three voters that crash, lose their disks and are replaced, also while a pool is created.
+  kSmallMetadata,  // Pools that outgrow the metadata map of the smallest disks, and then lose servers.
+  kContention,     // Three gateways on one volume, with a stalled or slow disk.
+  kIdentities,     // New addresses, empty disks and changes of the copy count.
+  kLostVoters,     // Every voter of a pool is destroyed and removed.
+  kFormerVoters,   // Old disks of founders, and of voters whose fellow voters have been replaced.
+  kLargeFleet,     // Every process behaves as in a large fleet.
+  kSkew,           // Lasting traffic to few shards, which shifts grants.
+  kTwoCopies,      // Two copies that move, with unacknowledged writes, corruption and restarts.
+  kStaleLayouts,   // Few copies that move or change their address while gateways are cut off, in a large fleet.
+  kSlowTakeovers,  // Gateways that depose each other while their writes are running on slow disks.
+  kDamagedBlocks,  // Restarts with corrupt or unreadable blocks, also on disks with a mirrored journal.
+  // Servers are removed while they serve gateways behind a long partition.
+  kMistakenRemovals,
   kRemovals,        // Servers are destroyed and removed soon after other faults.
   kSilenceInMoves,  // The lasting faults start at the commit of a config of a move.
   kSingleFailures,  // Long faults of one server, under which three gateways must serve every request.

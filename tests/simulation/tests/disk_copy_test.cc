@@ -346,7 +346,7 @@ TEST_P(ResumedCopy, LeavesTheLossOfItsWritesToTheOperator) {
   cluster_.advance_time(20s);
   ASSERT_OK(cluster_.remove_all_identities(replicas_[1]->get_name()));
   EXPECT_EQ(read_value(1), std::nullopt);
-  ASSERT_OK(cluster_.run_task(cluster_.get_admin().accept_loss(cluster_.get_pool_layout(pool_id_).name())));
+  ASSERT_OK(cluster_.recover());
   EXPECT_TRUE(wait_for_convergence());
   EXPECT_EQ(read_value(1), 1);
 }
@@ -563,7 +563,7 @@ TEST_F(ThreeServers, ManagerThatCannotCommitStepsDownAndTheStatusAdvisesAConfirm
   EXPECT_EQ(read_value(), 1);
 }
 
-TEST_F(ThreeServers, NamesakeAtANewAddressReplacesAVoterOnlyAfterItsRemoval) {
+TEST_F(ThreeServers, NamesakeAtANewAddressReplacesAVoterOnlyAfterARecovery) {
   for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
   SimulatedServer& erased = cluster_.get_servers().back();
   erased.get_device().restore_image({});
@@ -571,18 +571,20 @@ TEST_F(ThreeServers, NamesakeAtANewAddressReplacesAVoterOnlyAfterItsRemoval) {
   for (SimulatedServer& server : cluster_.get_servers()) server.start();
   EXPECT_FALSE(has_manager_after(40s));
   ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server(erased.get_name())));
+  EXPECT_FALSE(has_manager_after(40s));
+  ASSERT_OK(cluster_.recover());
   EXPECT_TRUE(has_manager_after(40s));
   EXPECT_EQ(read_value(), 1);
 }
 
-TEST_F(ThreeServers, NamesakeThatTakesTheAddressOnAnotherHostReplacesAVoterOnlyAfterItsRemoval) {
+TEST_F(ThreeServers, NamesakeThatTakesTheAddressOnAnotherHostReplacesAVoterOnlyAfterARecovery) {
   SimulatedServer& replaced = cluster_.get_servers().back();
   for (SimulatedServer& server : cluster_.get_servers()) server.crash(CrashKind::kPowerLoss);
   replaced.get_device().restore_image({});
   ++replaced.get_options().host_id;
   for (SimulatedServer& server : cluster_.get_servers()) server.start();
   EXPECT_FALSE(has_manager_after(40s));
-  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server(replaced.get_name())));
+  ASSERT_OK(remove_and_recover(cluster_, {replaced.get_name()}));
   EXPECT_TRUE(has_manager_after(40s));
 }
 

@@ -172,26 +172,9 @@ class LostQuorum : public testing::Test {
     cluster_.advance_time(5s);
   }
 
-  void remove_and_accept_loss(const std::set<std::string>& names) {
-    remove_and_accept_loss(names, cluster_.get_pool_layout(pool_id_));
-  }
-
-  // Servers in as many racks as the pool has copies may have moved a shard of `layout` among themselves, and taken
-  // writes, if they include a majority of its replicas. Otherwise the pool must recover without accept_loss().
-  void remove_and_accept_loss(const std::set<std::string>& names, const proto::PoolLayout& layout) {
-    const auto is_removed = [&](const proto::ShardMember& member) { return names.contains(member.server().name()); };
-    const bool has_lost_majority = std::ranges::any_of(layout.shards(), [&](const proto::ShardConfig& shard) {
-      return 2 * std::ranges::count_if(shard.replicas(), is_removed) > shard.replicas_size();
-    });
+  void remove_and_recover(const std::set<std::string>& names) {
     remove_servers(cluster_, names);
-    std::set<std::string> racks;
-    for (const std::string& name : names) racks.insert(cluster_.get_server(name).get_rack());
-    const auto reports_loss = [&] {
-      return testing::Value(cluster_.get_pool_status(pool_id_).reasons(),
-                            testing::Contains(testing::HasSubstr("accept-loss")));
-    };
-    if (has_lost_majority && racks.size() >= 5 && cluster_.wait_until(reports_loss, 2min, 1s))
-      EXPECT_OK(cluster_.run_task(cluster_.get_admin().accept_loss("db")));
+    EXPECT_OK(cluster_.recover());
   }
 
   void SetUp() override {
@@ -241,18 +224,18 @@ TEST_F(LostQuorum, EveryMemberServesTheWholeLayoutAfterARestartWithoutVoters) {
   }
 }
 
-TEST_F(LostQuorum, ServerRemoveRebuildsTheGroupFromItsSurvivors) {
-  remove_and_accept_loss(choose_victims(4));
+TEST_F(LostQuorum, RecoveryRebuildsTheGroupFromItsSurvivors) {
+  remove_and_recover(choose_victims(4));
   EXPECT_OK(cluster_.verify_final_state());
 }
 
-TEST_F(LostQuorum, ServerRemoveRecreatesAGroupThatLostEveryVoter) {
+TEST_F(LostQuorum, RecoveryRecreatesAGroupThatLostEveryVoter) {
   const auto get_term = [&] {
     return cluster_.find_manager(pool_id_)->find_group(consensus::GroupId{to_number(pool_id_)})->get_term();
   };
   const std::set<std::string> victims = choose_victims(5);
   const uint64_t lost_term = get_term();
-  remove_and_accept_loss(victims);
+  remove_and_recover(victims);
   ASSERT_OK(cluster_.verify_final_state());
   EXPECT_GT(get_term(), lost_term);
   EXPECT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", kDefaultVolumeName)));
@@ -264,7 +247,7 @@ TEST_F(LostQuorum, GroupIsRecreatedWhileTheDirectoryListsAFormerVoter) {
                                              [&](const auto& server) { return !victims.contains(server.get_name()); });
   ASSERT_OK(edit_directory_entry(
       cluster_, [&](proto::PoolRef& entry) { *entry.mutable_voters(0) = survivor->get_instance()->get_ref(); }));
-  remove_and_accept_loss(victims);
+  remove_and_recover(victims);
   EXPECT_OK(cluster_.verify_final_state());
 }
 
@@ -297,7 +280,7 @@ TEST_F(LostQuorum, RebuiltGroupAdoptsWhatItsOnlySurvivorMissed) {
   }
   for (const std::string& name : victims) cluster_.get_server(name).pause();
   survivor.start();
-  remove_and_accept_loss(victims, later_layout);
+  remove_and_recover(victims);
   ASSERT_OK(cluster_.verify_final_state());
   EXPECT_EQ(cluster_.get_pool_status(pool_id_).volumes_size(), 2);
   EXPECT_OK(cluster_.run_task(tenant.verify_all_blocks(cluster_.add_gateway())));
@@ -314,7 +297,7 @@ TEST(ServerRemove, RefusesAServerThatHasJustRebooted) {
               has_error(absl::StatusCode::kFailedPrecondition));
 }
 
-TEST(LostMajority, ShardIsCopiedAtOnceAndServesAgainAfterServerRemove) {
+TEST(LostMajority, ShardIsCopiedAtOnceAndServesAgainAfterARecovery) {
   LoadedCluster cluster({.rack_count = 7, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = kMiB}, kMiB);
   cluster.get_tenant(pool_id).stop_traffic();
@@ -325,6 +308,7 @@ TEST(LostMajority, ShardIsCopiedAtOnceAndServesAgainAfterServerRemove) {
   cluster.advance_time(10s);
   EXPECT_EQ(cluster.get_pool_status(pool_id).moves().at(0).copied_bytes(), 2 * kMiB);
   remove_servers(cluster, victims);
+  ASSERT_OK(cluster.recover());
   EXPECT_OK(cluster.verify_final_state());
 }
 
@@ -344,6 +328,7 @@ TEST(LostMajority, DroppedStandbySuppliesTheLastCopyOfAWrite) {
   get_server(config.standbys(0))->resume();
   cluster.advance_time(10s);
   remove_servers(cluster, {config.replicas(0).server().name(), config.replicas(1).server().name()});
+  ASSERT_OK(cluster.recover());
   cluster.add_gateway();
   EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(7));
 }
@@ -370,14 +355,15 @@ TEST(LostMajority, LossOfEveryReplicaIsReportedAndThePoolCanBeDeleted) {
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 2});
   const proto::PoolStatus initial = cluster.get_pool_status(pool_id);
   remove_servers(cluster, {initial.members().begin(), initial.members().end()});
-  EXPECT_TRUE(
-      wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "may have lost acknowledged writes", 10s));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "fedpool cluster recover", 10s));
   EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
+  ASSERT_OK(cluster.recover());
+  cluster.advance_time(1min);
   EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
   EXPECT_OK(cluster.wait_until_settled());
 }
 
-TEST(LostMajority, PoolThatLostEveryServerCanBeDeleted) {
+TEST(LostMajority, RecoveryFreesTheNameOfAPoolThatLostEveryServer) {
   LoadedCluster cluster({.rack_count = 8});
   const proto::PoolStatus initial =
       cluster.get_pool_status(cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 1}));
@@ -385,12 +371,14 @@ TEST(LostMajority, PoolThatLostEveryServerCanBeDeleted) {
   for (const proto::ServerRef& voter : initial.voters()) victims.insert(voter.name());
   remove_servers(cluster, victims);
   cluster.advance_time(10s);
-  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db")),
-              has_error(absl::StatusCode::kUnavailable, "--force"));
-  EXPECT_EQ(cluster.run_task(cluster.get_admin().list_pools())->size(), 1);
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)),
+              has_error(absl::StatusCode::kUnavailable, "fedpool cluster recover"));
   EXPECT_THAT(cluster.run_task(cluster.get_admin().get_pool("db"))->reasons(),
-              testing::ElementsAre(testing::HasSubstr("pool delete db --force")));
-  EXPECT_OK(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)));
+              testing::ElementsAre(testing::HasSubstr("fedpool cluster recover")));
+  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
+  ASSERT_EQ(plan.pools_size(), 1);
+  EXPECT_EQ(plan.pools(0).group().action(), proto::GroupRecovery::UNREGISTER);
+  ASSERT_OK(cluster.confirm_recovery(plan));
   EXPECT_TRUE(cluster.run_task(cluster.get_admin().list_pools())->empty());
 }
 

@@ -25,7 +25,7 @@ from harness.cli import Cli, JsonObject
 from harness.directories import MEMORY_DIRECTORY, choose_emulation_directory
 from harness.hosts import Host, SimulatedHost
 from harness.load import make_nbd_uri
-from harness.network import Network, PacketFilter, format_address_set
+from harness.network import ROUTER_ADDRESS, Network, PacketFilter, format_address_set
 from harness.ports import reserve_ports
 from harness.waiting import DEFAULT_TIMEOUT_S, is_listening, wait_until
 
@@ -76,6 +76,7 @@ class Node:
     environment: dict[str, str] = field(default_factory=dict)
     # A command that executes the rest of its arguments, such as prlimit.
     command_prefix: list[str] = field(default_factory=list)
+    group_id: int | None = None
     process: subprocess.Popen[bytes] | None = None
     log_offset: int = 0
 
@@ -101,22 +102,32 @@ class Fleet:
     """
 
     def __init__(
-        self, binary: Path, cleanup: ExitStack, has_simulated_hosts: bool = False, log_directory: Path | None = None
+        self,
+        binary: Path,
+        cleanup: ExitStack,
+        has_simulated_hosts: bool = False,
+        log_directory: Path | None = None,
+        directory: Path | None = None,
     ) -> None:
+        """`directory` holds the disks, the sockets and the secret, which is created unless it exists."""
         self.cleanup = cleanup
-        self.directory = self._make_temporary_directory(choose_emulation_directory())
+        self.directory = directory or self._make_temporary_directory(choose_emulation_directory())
         self.log_directory = log_directory or self.directory
         self.secret_file = self.directory / "secret"
         self.cli = Cli(binary, secret_file=self.secret_file)
         self.nodes: dict[str, Node] = {}
         self.server_flags = dict(DEFAULT_SERVER_FLAGS)
+        self.gateway_flags = dict(DEFAULT_GATEWAY_FLAGS)
+        self.has_simulated_hosts = has_simulated_hosts
         self._system_directory = self._make_temporary_directory("/var/tmp")
         self._network = Network(cleanup) if has_simulated_hosts else None
         self._port_locks = cleanup.enter_context(ExitStack())
         self._ports = itertools.count(FIRST_SIMULATED_PORT) if has_simulated_hosts else self._reserve_ports()
         self._host_indexes = itertools.count()
         self._shared_memory_paths: set[Path] = set()
-        self.cli.run("secret", "create", self.secret_file)
+        self._process_names: dict[subprocess.Popen[bytes], str] = {}
+        if not self.secret_file.exists():
+            self.cli.run("secret", "create", self.secret_file)
         cleanup.callback(self._end_processes)
 
     @property
@@ -140,7 +151,7 @@ class Fleet:
         return self._define_node(node_name, "server", host, self.server_flags | {"rack": rack} | flags)
 
     def define_gateway(self, node_name: str, host: Host | None = None, **flags: Any) -> Node:
-        return self._define_node(node_name, "gateway", host, DEFAULT_GATEWAY_FLAGS | flags)
+        return self._define_node(node_name, "gateway", host, self.gateway_flags | flags)
 
     def define_racks(self, rack_count: int, servers_per_rack: int = 1, **flags: Any) -> None:
         """Server r2s1 is server 1 of rack r2. `flags` also apply to the servers that are defined later."""
@@ -190,10 +201,14 @@ class Fleet:
             cli = self.get_cli(node.name)
             cli.command_prefix += node.command_prefix
             flags = format_flags(self._derive_flags(node) | node.flags)
-            node.process = cli.start_process(log_path, node.role, "run", *flags)
+            node.process = cli.start_process(log_path, node.role, "run", *flags, group_id=node.group_id)
+            self._process_names[node.process] = node.name
 
     def start_processes(self, *names: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         self.spawn_processes(*names)
+        self.wait_for_processes(*names, timeout_s=timeout_s)
+
+    def wait_for_processes(self, *names: str, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         for node in self._get_nodes(names):
             self._wait_for_start(node, timeout_s)
 
@@ -257,6 +272,23 @@ class Fleet:
         links = {(source.host.address, destination.host.address) for source, destination in pairs}
         return self.network.drop_packets(links if is_one_way else links | {link[::-1] for link in links})
 
+    def drop_operator_packets(self, name: str) -> PacketFilter:
+        """Only fleet.cli and the test's own sockets lose the host of the node."""
+        return self.network.drop_packets([(ROUTER_ADDRESS, self.nodes[name].host.address)])
+
+    def drop_datagrams(self, name: str) -> PacketFilter:
+        """The host of the node loses gossip, and keeps TCP."""
+        address = self.nodes[name].host.address
+        return self.network.filter_packets(*(f"ip {end} {address} ip protocol udp drop" for end in ("saddr", "daddr")))
+
+    def limit_link_rate(self, name: str, mbit_s: int | None, is_uplink: bool = False) -> None:
+        """Limit what the host of the node receives, or what it sends, until a call with None."""
+        host = self.nodes[name].host
+        link = "eth0" if is_uplink else self.network.get_link_name(host.address)
+        queue = f"tbf rate {mbit_s}mbit burst 128k latency 50ms" if mbit_s else "pfifo"
+        prefix = host.get_command_prefix() if is_uplink else []
+        subprocess.run([*prefix, "tc", "qdisc", "replace", "dev", link, "root", *queue.split()], check=True)
+
     # Disks. The server must be stopped, or for copy_disk paused.
 
     def get_data_directory(self, name: str) -> Path:
@@ -267,7 +299,8 @@ class Fleet:
 
     def copy_disk(self, name: str) -> Path:
         """Return a new copy of the data directory, for restore_disk or as the flag data_dir of a server."""
-        copy = Path(tempfile.mkdtemp(prefix=f"{name}-copy-", dir=self.directory))
+        (self.directory / "data").mkdir(exist_ok=True)
+        copy = Path(tempfile.mkdtemp(prefix=f"{name}-copy-", dir=self.directory / "data"))
         copy_directory(self.get_data_directory(name), copy)
         return copy
 
@@ -311,6 +344,7 @@ class Fleet:
 
     def connect_volume(self, export_name: str, gateway_name: str = "gateway") -> nbd.NBD:
         handle = nbd.NBD()
+        handle.set_strict_mode(handle.get_strict_mode() & ~nbd.STRICT_ALIGN)
         handle.connect_uri(self.get_uri(export_name, gateway_name))
         return handle
 
@@ -338,12 +372,11 @@ class Fleet:
         return self.get_log_path(name).read_bytes()[self.nodes[name].log_offset :].decode(errors="replace")
 
     def find_crashed_processes(self) -> list[str]:
-        """Describe the nodes whose latest process was ended by a signal other than SIGKILL and SIGTERM."""
-        exit_codes = {node.name: node.process.poll() or 0 for node in self.nodes.values() if node.process}
+        """Describe the processes that a signal other than SIGKILL has ended."""
         return [
-            f"{name} (signal {-exit_code})"
-            for name, exit_code in exit_codes.items()
-            if exit_code < 0 and -exit_code not in (signal.SIGKILL, signal.SIGTERM)
+            f"{name} (signal {-process.returncode})"
+            for process, name in self._process_names.items()
+            if (process.poll() or 0) < 0 and process.returncode != -signal.SIGKILL
         ]
 
     def _get_nodes(self, names: Iterable[str]) -> list[Node]:

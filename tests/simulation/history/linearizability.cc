@@ -44,9 +44,11 @@ int64_t find_violation_time(const BlockHistory& accesses) {
 
 std::string format_access(const BlockAccess& access) {
   const HistoryOperation& operation = *access.operation;
-  return fmt::format("\n  [{}, {}] {} {} sectors [{}, {}): {}", operation.start_time,
+  return fmt::format("\n  [{}, {}] {}{} {} sectors [{}, {}): {}", operation.start_time,
                      operation.end_time == kNoEndTime ? "unbounded" : std::to_string(operation.end_time),
-                     operation.client, operation.get_kind_name(), access.begin, access.end,
+                     operation.client,
+                     operation.connection_index == 0 ? "" : fmt::format(" connection {}", operation.connection_index),
+                     operation.get_kind_name(), access.begin, access.end,
                      fmt::join(access.values.begin() + access.begin, access.values.begin() + access.end, " "));
 }
 
@@ -76,14 +78,36 @@ std::string describe_violation(BlockHistory accesses) {
 
 }  // namespace
 
+std::vector<HistoryOperation> split_at_blocks(std::span<const HistoryOperation> history) {
+  std::vector<HistoryOperation> parts;
+  for (const auto& [block_index, accesses] : split_by_block(history)) {
+    for (const BlockAccess& access : accesses) {
+      const HistoryOperation& whole = *access.operation;
+      parts.push_back({whole.kind,
+                       block_index * kSectorsPerBlock + access.begin,
+                       {access.values.begin() + access.begin, access.values.begin() + access.end},
+                       whole.start_time,
+                       whole.end_time,
+                       whole.client,
+                       whole.connection_index});
+    }
+  }
+  return parts;
+}
+
 Status check_linearizability(std::span<const HistoryOperation> history) {
   for (const auto& [block_index, accesses] : split_by_block(history)) {
-    const Result<bool> is_linearizable = find_linearization(accesses);
+    const Result<bool> has_linearization = find_linearization(accesses);
     const std::string prefix = fmt::format("block {}: ", block_index);
-    if (!is_linearizable.ok()) return absl::ResourceExhaustedError(prefix + get_message(is_linearizable.status()));
-    if (!*is_linearizable) return absl::DataLossError(prefix + describe_violation(accesses));
+    if (!has_linearization.ok()) return absl::ResourceExhaustedError(prefix + get_message(has_linearization.status()));
+    if (!*has_linearization) return absl::DataLossError(prefix + describe_violation(accesses));
   }
   return absl::OkStatus();
+}
+
+bool is_linearizable(std::span<const HistoryOperation> history) {
+  return std::ranges::all_of(split_by_block(history),
+                             [](const auto& entry) { return find_linearization(entry.second).value_or(false); });
 }
 
 }  // namespace fedpool::simulation

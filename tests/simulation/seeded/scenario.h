@@ -41,6 +41,7 @@ enum class Focus {
   kFailedWrites,    // Gateways crash with writes on servers that the next owner cannot reach.
   kLostBlocks,      // The only intact copy of a block is silent, or no copy is intact.
   kLateVolumes,     // A volume is created while voters are silent, just before most racks are destroyed.
+  kConnections,     // Clients of the front ends that close with writes in flight, and connect again.
   kOldDisks,        // Old disks, just after reads from a majority without a write quorum.
   kRestoredHosts,   // The same with whole hosts and failed host records. Some seeds show a known issue.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
@@ -97,6 +98,8 @@ struct Scenario {
   double bare_majority_host_probability = 0;
   // Forces the timeouts and policies of a fleet above membership::kMaxSmallFleetSize.
   bool is_large_fleet = false;
+  // Whether clients also connect to the front ends of the gateways.
+  bool has_front_ends = false;
   // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
   bool has_sold_out_undo_space = false;
   // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.

@@ -173,7 +173,7 @@ class Faults:
         with self._apply_actions(servers, self._actions.kill, self._actions.restart_empty) as impact:
             yield impact
             self._remove_servers(servers)
-            recover_cluster(self._fleet.cli, is_required=False)
+            recover_cluster(self._deployment.cli, is_required=False)
 
     @contextmanager
     def remove_all_but_one_copy(self) -> Iterator[Impact]:
@@ -182,7 +182,7 @@ class Faults:
         with self._apply_actions(servers, self._actions.kill, self._actions.restart_empty) as impact:
             self._remove_servers(servers)
             time.sleep(REPAIR_START_TIMEOUT_S)
-            recover_cluster(self._fleet.cli, is_required=False)
+            recover_cluster(self._deployment.cli, is_required=False)
             yield impact
 
     # Moves.

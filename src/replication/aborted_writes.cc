@@ -57,21 +57,6 @@ bool AbortedWrites::aborts_any_block(VersionedRange write) const {
   return false;
 }
 
-void AbortedWrites::limit_extent_count(size_t max_count) {
-  for (uint64_t max_gap = 0; reported.size() > max_count; max_gap = 2 * max_gap + 1) {
-    size_t excess_count = reported.size() - max_count;
-    for (const Extent& extent : std::exchange(reported, {})) {
-      if (excess_count == 0 || reported.empty() || extent.blocks.begin - reported.back().blocks.end > max_gap) {
-        reported.push_back(extent);
-        continue;
-      }
-      reported.back().blocks.end = extent.blocks.end;
-      reported.back().version = std::max(reported.back().version, extent.version);
-      --excess_count;
-    }
-  }
-}
-
 void merge_aborted_writes(std::vector<AbortedWrites>& list) {
   std::ranges::sort(list, {}, &AbortedWrites::versions);
   ptrdiff_t ended_count = 0;  // These first elements end below all further ones.

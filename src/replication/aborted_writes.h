@@ -21,8 +21,6 @@ struct AbortedWrites {
   [[nodiscard]] proto::AbortedWrites to_message() const;
 
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
-  // Joins the closest extents of `reported` until at most `max_count` remain, which aborts fewer writes.
-  void limit_extent_count(size_t max_count);
 };
 
 // Sorts `list`, and joins the elements that one can describe.

@@ -10,9 +10,6 @@
 namespace fedpool::replication {
 namespace {
 
-// A state takes space in the metadata map. Once it has this many reported extents, each fence adds only a few.
-constexpr size_t kMaxReportedExtentCount = 256;
-constexpr size_t kMinExtentCountPerFence = 8;
 // Reads add no element to a longer list.
 constexpr size_t kMaxAbortedWritesCount = 256;
 
@@ -109,9 +106,6 @@ void CommitState::add_seal(VersionRange seal) {
 }
 
 void CommitState::add_aborted_writes(AbortedWrites writes) {
-  size_t max_count = kMaxReportedExtentCount;
-  for (const AbortedWrites& other : aborted_writes_) max_count -= std::min(max_count, other.reported.size());
-  writes.limit_extent_count(std::max(max_count, kMinExtentCountPerFence));
   aborted_writes_.push_back(std::move(writes));
   normalize_seals();
 }

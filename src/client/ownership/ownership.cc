@@ -91,6 +91,8 @@ void Ownership::mark_settled() {
 }
 
 void Ownership::start_write(UncommittedWrite& write) {
+  FEDPOOL_CHECK(!is_settled_ || has_tail_capacity(), "the tail of epoch={:x} is full at sequence={}", epoch_,
+                last_sequence_);
   write.version = {epoch_, ++last_sequence_};
   uncommitted_writes_.push_back(write);
   if (last_sequence_ == replication::kMaxSequence) end_epoch();
@@ -150,6 +152,7 @@ void Ownership::advance_watermark() {
   if (!is_settled_ || has_ended_) return;
   state_.commit_state.advance_watermark(
       {epoch_, uncommitted_writes_.empty() ? last_sequence_ : uncommitted_writes_.front().version.sequence - 1});
+  if (has_tail_capacity()) watermark_advanced_.notify_all();
 }
 
 }  // namespace fedpool::client

@@ -10,6 +10,10 @@
 
 namespace fedpool::client {
 
+// The most tenant writes that an owner sends above its watermark. That bounds what members retain, and what the next
+// settlement stores again and lists in its seal.
+inline constexpr uint64_t kMaxTailWriteCount = 256;
+
 // What a gateway keeps about one volume within one shard, across its epochs.
 struct OwnerState {
   ShardLocator& locator;
@@ -84,6 +88,13 @@ class Ownership : private RouteListener {
   void record_deletion(size_t member_index);
   [[nodiscard]] bool is_volume_deleted() const { return !route_->is_majority(~deleting_members_); }
 
+  // Whether a further tenant write stays within kMaxTailWriteCount. The oldest uncommitted write has been sent, so it
+  // never waits for that.
+  [[nodiscard]] bool has_tail_capacity() const {
+    return uncommitted_writes_.empty() ||
+           last_sequence_ + 1 < uncommitted_writes_.front().version.sequence + kMaxTailWriteCount;
+  }
+  Condition& get_watermark_condition() { return watermark_advanced_; }
   // Assigns the next version. The caller must either commit the write or end the epoch.
   void start_write(UncommittedWrite& write);
   [[nodiscard]] uint64_t get_write_count() const { return last_sequence_; }
@@ -121,6 +132,7 @@ class Ownership : private RouteListener {
   IntrusiveList<UncommittedWrite> uncommitted_writes_;
   IntrusiveList<Wakeup> wakeups_;
   Wakeup became_readable_{*this};
+  Wakeup watermark_advanced_{*this};
 };
 
 using OwnershipPtr = std::shared_ptr<Ownership>;

@@ -181,6 +181,10 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       whole_blocks = co_await fill_partial_blocks(*admission->ownership, write, options);
       if (absl::IsCancelled(whole_blocks.status())) continue;
     }
+    if (tail_waiter_count_ > 0 || !admission->ownership->has_tail_capacity()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_tail_capacity(*admission->ownership, options));
+      if (admission->ownership->has_ended()) continue;
+    }
     may_be_stored |= attempt && attempt->may_be_stored();
     if (!pending.is_linked()) pending_writes_.push_back(pending);
     pending.is_overtaken = false;
@@ -200,7 +204,10 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       }
       FEDPOOL_CO_RETURN_IF_ERROR(status);
       was_proof_late |= !admission.ok();
-      if (!admission.ok() || admission->ownership->has_ended() || pending.is_overtaken) continue;
+      if (!admission.ok() || admission->ownership->has_ended() || pending.is_overtaken ||
+          !admission->ownership->has_tail_capacity()) {
+        continue;
+      }
     }
     extension.reset();
     if (origin.is_superseded(conflict_number)) co_return absl::AbortedError("the client has connected again");
@@ -265,6 +272,19 @@ Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
   if (co_await throttle_.wait_for_capacity(has_timed_out)) co_return absl::OkStatus();
   progress_.timeout_time = runtime.get_time();
   co_return make_write_quorum_error(*locator_.get_route());
+}
+
+Task<Status> ShardSession::wait_for_tail_capacity(Ownership& ownership, RequestOptions& options) {
+  FEDPOOL_COVER("client.tail_full");
+  const TimePoint start_time = ownership.get_runtime().get_time();
+  const ScopedIncrement waiting(tail_waiter_count_);
+  const Mutex::Guard lock = co_await tail_queue_.lock();
+  // The oldest write commits or ends the epoch within its own timeout.
+  while (!ownership.has_ended() && !ownership.has_tail_capacity()) co_await ownership.get_watermark_condition().wait();
+  // As for a lock, the wait does not count toward the timeout while earlier writes succeed.
+  if (progress_.success_time > start_time) options.deadline += progress_.success_time - start_time;
+  if (has_write_timed_out(options.deadline)) co_return make_write_quorum_error(ownership.get_route());
+  co_return absl::OkStatus();
 }
 
 Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions options) {

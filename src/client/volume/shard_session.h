@@ -81,6 +81,8 @@ class ShardSession {
   Task<Status> wait_for_write_quorum(TimePoint deadline);
   [[nodiscard]] ScopedIncrement count_sent_write();
   Task<Status> wait_for_throttle(TimePoint deadline);
+  // Returns, in FIFO order, once the epoch has tail capacity or has ended.
+  Task<Status> wait_for_tail_capacity(Ownership& ownership, RequestOptions& options);
 
   ShardLocator& locator_;
   RangeLock::Queue write_locks_;
@@ -94,6 +96,8 @@ class ShardSession {
   WriteProgress& progress_ = locator_.get_write_progress();
   Mutex write_quorum_queue_{locator_.get_pool().gateway.runtime};
   size_t queued_write_count_ = 0;
+  Mutex tail_queue_{locator_.get_pool().gateway.runtime};
+  size_t tail_waiter_count_ = 0;
   WriteThrottle throttle_{locator_.get_pool().gateway.runtime};
 };
 

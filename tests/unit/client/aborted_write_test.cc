@@ -548,9 +548,8 @@ TEST_F(AbortedWrite, SealOfALongTailHidesNoAcknowledgedWriteFromTheDeposedOwner)
   EXPECT_THAT(*value, testing::AnyOf(2, kFailedRead));
 }
 
-using KnownIssue = AbortedWrite;
-
-TEST_F(KnownIssue, FailedWriteInALongTailHidesItsBlock) {
+// A gateway of 0.4.1 may have left a tail of any length.
+TEST_F(AbortedWrite, HidesNoBlockInATailAboveTheLimit) {
   create_shard(3, 1);
   Gateway& writer = add_gateway();
   commit_value(writer, 1);
@@ -559,14 +558,14 @@ TEST_F(KnownIssue, FailedWriteInALongTailHidesItsBlock) {
   for (const size_t index : {1, 2}) {
     store::Store& store = *servers[index].instance->store;
     const store::ObjectId object_id{servers[index].grant_id, volume_id};
-    for (uint64_t block = 0; block < 600; block += 2) {
+    for (uint64_t block = 0; block < 2000; block += 2) {
       ASSERT_OK(simulation.run_task(
           store.write_blocks({object_id, {block, block + 1}, {store.get_watermark(object_id).epoch, 100 + block}})));
     }
   }
   abort_write(1);
   for (const size_t index : {2, 3}) stop_server(index);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(add_gateway(), kBlock), 1), "Which is: -1");
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 1);
 }
 
 class DeposedWriter : public ShardFixture, public testing::WithParamInterface<bool> {};

@@ -351,6 +351,30 @@ TEST_F(SettlementTest, FailedWriteOnAStandbyAndOneReplicaDoesNotDisappearAfterAR
   EXPECT_EQ(read_block(reader, kDeferredBlock), 2);
 }
 
+TEST_F(SettlementTest, WritesWaitWhileTheTailIsFull) {
+  constexpr uint64_t kWriteCount = 3 * kMaxTailWriteCount;
+  Gateway& gateway = fill_shard(3, 0);
+  ASSERT_OK(write_blocks(gateway, 2, 1, kWriteCount));
+  for (Server& server : servers) server.device.set_stalled(true);
+  uint64_t completed_count = 0;
+  const uint64_t fence_count = gateway.context.fence_count;
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    gateway.tasks.spawn([&, index]() -> Task<> {
+      EXPECT_OK(
+          co_await gateway.volume.write((2 + index) * kBlockBytes, Buffer::allocate_zeroed(kBlockBytes), gateway));
+      ++completed_count;
+    });
+  }
+  servers[0].device.set_stalled(false);
+  simulation.advance_time(400ms);
+  const size_t tail_length =
+      servers[0].instance->store->list_reversible_writes({servers[0].grant_id, volume_id}).size();
+  EXPECT_THAT(tail_length, testing::AllOf(testing::Gt(0), testing::Le(kMaxTailWriteCount)));
+  for (Server& server : servers) server.device.set_stalled(false);
+  ASSERT_TRUE(simulation.wait_until([&] { return completed_count == kWriteCount; }, 2s));
+  EXPECT_EQ(gateway.context.fence_count, fence_count);
+}
+
 TEST_F(SettlementTest, AbortedWritesOfAdjacentSealsStayWithinTheSealSpace) {
   Gateway& gateway = fill_shard(3, 0);
   store::Store& store = *servers[0].instance->store;

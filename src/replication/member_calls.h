@@ -13,7 +13,14 @@ class MemberCalls {
  public:
   // Starts `call(member_index)` for each of `members`.
   MemberCalls(Scheduler& scheduler, MemberSet members, std::function<Task<>(size_t)> call)
-      : call_(std::move(call)), pending_(members), call_finished_(scheduler) {
+      : call_(std::move(call)), call_finished_(scheduler) {
+    start_calls(members);
+  }
+
+  // Starts the call again for those of `members` that are not pending.
+  void start_calls(MemberSet members) {
+    members &= ~pending_;
+    pending_ |= members;
     for (const size_t index : MemberIndices(members)) tasks_.spawn(run_call(index));
   }
 

@@ -10,8 +10,8 @@
 namespace fedpool::client {
 namespace {
 
-constexpr Duration kMinFenceTimeout = 100ms;
-constexpr Duration kMaxFenceTimeout = 2s;
+constexpr Duration kMinFenceDelay = 100ms;
+constexpr Duration kMaxFenceDelay = 2s;
 constexpr int kFenceRoundTripCount = 8;
 constexpr Duration kMinRetryDelay = 250us;
 constexpr Duration kMaxRetryDelay = 100ms;
@@ -102,13 +102,13 @@ Task<bool> EpochController::acquire_epoch() {
   if (ownership_->get_epoch() != fenced_epoch_ + 1) state_.commit_state.discard_unconfirmed_seals();
   const bool has_discarded_seals = state_.commit_state.get_seals() != known_seals;
   const bool is_forced = takeover_timer_.has_expired(ownership_->get_route().estimate_write_delay());
-  const Duration timeout = state_.gateway.endpoint.get_round_trip().extend_delay(
-      compute_backoff(kMinFenceTimeout, kMaxFenceTimeout, failure_count_ / 2), kFenceRoundTripCount);
-  FenceResult fence = co_await fence_members(*ownership_, {timeout, is_forced});
+  const Duration retry_delay = state_.gateway.endpoint.get_round_trip().extend_delay(
+      compute_backoff(kMinFenceDelay, kMaxFenceDelay, failure_count_ / 2), kFenceRoundTripCount);
+  FenceResult fence = co_await fence_members(*ownership_, {retry_delay, is_forced});
   // A seal that does not fit on a majority blocks the shard, until a fence delivers it to every member and drops it.
   if (has_discarded_seals && fence.has_quorum && fence.granted == ownership_->get_route().get_all() &&
       !fence.has_all_void_versions) {
-    fence = co_await fence_members(*ownership_, {timeout, is_forced});
+    fence = co_await fence_members(*ownership_, {retry_delay, is_forced});
   }
   takeover_timer_.record_fence(fence, is_forced);
   if (!fence.has_quorum) {

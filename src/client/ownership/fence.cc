@@ -10,7 +10,38 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kHandoverWait = 50ms;
-constexpr Duration kSealTimeout = 2s;
+// A member that answers no ping for this long, beyond its overload, is absent and not slow.
+constexpr Duration kSilentMemberTimeout = 200ms;
+
+// Returns the member's answer, and records its progress.
+template <typename Request>
+Task<Result<typename Request::Response>> call_member(const Ownership& ownership, size_t index, const Request& request) {
+  const ShardRoute& route = ownership.get_route();
+  const TimePoint start_time = ownership.get_runtime().get_time();
+  auto response = co_await route.call_member(ownership.get_state().gateway.endpoint, index, request);
+  if (response.ok()) {
+    route.get_channel(index).record_reply();
+    route.get_channel(index).record_progress(ownership.get_runtime().get_time() - start_time);
+  }
+  co_return response;
+}
+
+// Waits for the pending calls until `is_done()` or the timeout. A new round would abandon the calls to slow members, so
+// the others among `get_missing()` are called again meanwhile.
+Task<> wait_for_slow_members(Ownership& ownership, replication::MemberCalls& calls, std::function<bool()> is_done,
+                             std::function<MemberSet()> get_missing) {
+  Runtime& runtime = ownership.get_runtime();
+  const TimePoint start_time = runtime.get_time();
+  ShardLocator& locator = ownership.get_state().locator;
+  while (true) {
+    co_await calls.wait_until(is_done, runtime.get_time() + kTimeoutPollInterval);
+    if (is_done() || calls.get_pending().none() || ownership.get_route().has_timed_out(start_time + kProgressTimeout)) {
+      co_return;
+    }
+    if (locator.is_stalled(runtime.get_time() - start_time)) locator.search_config();
+    calls.start_calls(get_missing());
+  }
+}
 
 proto::FenceRequest make_fence_request(const Ownership& ownership) {
   const OwnerState& state = ownership.get_state();
@@ -41,13 +72,16 @@ class FenceRound {
     replication::MemberCalls calls(runtime, route_.get_all(), [this](size_t index) { return fence_member(index); });
     const auto has_quorum = [&] { return route_.is_read_quorum(result_.granted, result_.current); };
     const auto is_decided = [&] { return ownership_.has_ended() || has_quorum() || !route_.is_majority(~taken_); };
-    co_await calls.wait_until(is_decided, start_time + options_.timeout);
-    // A member with a stalled disk answers pings but no fence, so a pending one does not count toward a majority.
-    const auto needs_no_overloaded_member = [&] {
-      return is_decided() || (calls.get_pending() & route_.find_overloaded()).none() ||
-             !route_.needs_overloaded_member(options_.timeout, calls.get_pending());
+    co_await calls.wait_until(is_decided, start_time + options_.retry_delay);
+    // A refusal needs a new round, which may be forced or propose another epoch.
+    const auto needs_no_slow_member = [&, slow = calls.get_pending()] {
+      const MemberSet awaited = slow & calls.get_pending() & ~route_.find_unreachable(kSilentMemberTimeout);
+      return is_decided() || has_refusal_ || !route_.is_majority(result_.granted | awaited) || awaited.none();
     };
-    co_await calls.wait_until(needs_no_overloaded_member, start_time + call_timeout_);
+    if (!is_decided()) {
+      co_await wait_for_slow_members(ownership_, calls, needs_no_slow_member,
+                                     [&] { return route_.get_all() & ~(result_.granted & result_.current); });
+    }
     if (has_quorum()) {
       // With an answer from every member, no seal is necessary.
       const Duration delay =
@@ -68,13 +102,13 @@ class FenceRound {
  private:
   Task<> fence_member(size_t index) {
     ExtentList tail;
+    bool is_current = false;
     proto::FenceRequest request = request_;
     while (true) {
       *request.mutable_commit_state() = state_.commit_state.to_message();
-      const auto response = co_await route_.call_member(state_.gateway.endpoint, index, request, call_timeout_);
+      const auto response = co_await call_member(ownership_, index, request);
       if (absl::IsNotFound(response.status())) ownership_.record_deletion(index);
       if (!response.ok()) co_return ownership_.set_current(index, false);
-      route_.get_channel(index).record_reply();
       if (replication::merge_resumptions(state_.resumptions, response->resumptions(), route_)) {
         // A member may have seen this epoch without the new entry, so it is not proposed again.
         state_.highest_epoch = std::max(state_.highest_epoch, ownership_.get_epoch());
@@ -87,12 +121,13 @@ class FenceRound {
       const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));
       if (!page) co_return;
       state_.commit_state.merge(response->commit_state());
-      if (tail.empty()) result_.current[index] = response->is_current();
+      if (tail.empty()) is_current = response->is_current();
       tail.insert(tail.end(), page->begin(), page->end());
       if (page->size() < replication::kMaxListedExtents) break;
       request.set_first_tail_block(tail.back().blocks.end);
     }
-    ownership_.set_current(index, result_.current[index]);
+    ownership_.set_current(index, is_current);
+    result_.current[index] = is_current;
     result_.granted.set(index);
     result_.tails[index] = std::move(tail);
   }
@@ -100,6 +135,7 @@ class FenceRound {
   void handle_refusal(size_t index, const proto::FenceRequest::Response& response) {
     if (response.has_newer_config()) return state_.locator.apply_config(response.newer_config());
     FEDPOOL_COVER("client.fence_refused");
+    has_refusal_ = true;
     state_.highest_epoch = std::max(state_.highest_epoch, response.epoch());
     if (response.epoch() > ownership_.get_epoch()) ownership_.end_epoch();
     if (response.epoch() < ownership_.get_epoch()) result_.is_blocked = true;
@@ -111,8 +147,8 @@ class FenceRound {
   OwnerState& state_;
   const ShardRoute& route_;
   FenceOptions options_;
-  Duration call_timeout_ = route_.extend_timeout(options_.timeout);
   proto::FenceRequest request_ = make_fence_request(ownership_);
+  bool has_refusal_ = false;
   MemberSet taken_;  // Has granted the same epoch to another gateway.
   FenceResult result_;
 };
@@ -129,8 +165,7 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index) {
   proto::FenceRequest request = make_fence_request(ownership);
   *request.mutable_commit_state() = state.commit_state.to_message();
   request.set_first_tail_block(kAllBlocks.end - 1);
-  const auto response = co_await ownership.get_route().call_member(state.gateway.endpoint, member_index, request,
-                                                                   ownership.get_route().extend_timeout(kSealTimeout));
+  const auto response = co_await call_member(ownership, member_index, request);
   co_return response.ok() && response->is_granted();
 }
 
@@ -149,12 +184,11 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   // Without a write quorum, the seal survives an old disk only if that disk is detected.
   const auto is_stored = [&] { return route.is_write_quorum(sealed) || route.is_majority(recorded); };
   replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
-    const Duration timeout = route.extend_timeout(kSealTimeout);
-    Status status = (co_await route.call_member(state.gateway.endpoint, index, request, timeout)).status();
-    sealed[index] = status.ok();
+    Status status = (co_await call_member(ownership, index, request)).status();
+    sealed[index] = sealed[index] || status.ok();
     full[index] = absl::IsResourceExhausted(status);
     if (status.ok() && !is_stored()) {
-      status = (co_await route.call_member(state.gateway.endpoint, index, sync_request, timeout)).status();
+      status = (co_await call_member(ownership, index, sync_request)).status();
       recorded[index] = status.ok();
     }
     if (absl::IsFailedPrecondition(status)) ownership.end_epoch();
@@ -163,7 +197,9 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
     const MemberSet expected = calls.get_pending() & ~ownership.get_stalled_members();
     return !route.is_majority(sealed | expected) && route.is_majority(sealed | full);
   };
-  co_await calls.wait_until([&] { return ownership.has_ended() || is_stored() || lacks_space(); });
+  co_await wait_for_slow_members(
+      ownership, calls, [&] { return ownership.has_ended() || is_stored() || lacks_space(); },
+      [&] { return route.get_all() & ~(recorded | full); });
   if (is_stored()) {
     state.commit_state.merge(request.commit_state());
     co_return absl::OkStatus();

@@ -8,7 +8,7 @@
 namespace fedpool::client {
 
 struct FenceOptions {
-  Duration timeout;
+  Duration retry_delay;    // From then on the round continues only while a majority needs a member that is slow.
   bool is_forced = false;  // Depose a connected owner instead of waiting for its handover.
 };
 

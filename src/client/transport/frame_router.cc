@@ -65,7 +65,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     if ((request_id & ReplyReceiver::kWriteFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->record_finished_write();
     }
-    if (request_id != 0) channel->second->record_queue_progress();
+    if (request_id != 0) channel->second->record_queue_progress(!reply->blocks.data.empty());
     if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->get_latencies().add_sample(get_receiver_age(request_id), scheduler_.get_time());
     }

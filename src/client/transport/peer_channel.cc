@@ -19,6 +19,8 @@ constexpr Duration kMinDiscardedQueueTime = 2s;
 constexpr int kOverloadLifetimeFactor = 4;
 constexpr Duration kMaxOverloadLifetime = 25s;
 constexpr Duration kMaxLateReplyInterval = 5s;
+// A request that waits for faster replies does not come near its timeout.
+constexpr Duration kMinBacklogLatency = 1s;
 // A timely reply this long after the last late one shows that the link has no queue.
 constexpr Duration kCongestionRecoveryTime = 1s;
 
@@ -68,13 +70,19 @@ void PeerChannel::record_ping_reply() {
 // The latency of a queue that advances grows gradually.
 void PeerChannel::record_request_latency(Duration latency) {
   if (latency < get_overload_latency() + kMaxOverloadSilence) return record_latency(latency);
+  record_progress(latency);
   stall_end_time_ = scheduler_.get_time() + kMaxOverloadLifetime;
 }
 
 // Repeated requests have no latency sample. If only they fill the link, a ping behind them shows the queue time.
-void PeerChannel::record_queue_progress() {
-  if (get_ping_age() >= kMinOverloadLatency && link_->get_pending_write_bytes() >= kBacklogBytes)
+void PeerChannel::record_queue_progress(bool has_data) {
+  if (get_ping_age() >= kMinOverloadLatency && (has_data || link_->get_pending_write_bytes() >= kBacklogBytes)) {
     record_latency(get_ping_age());
+  }
+}
+
+void PeerChannel::record_progress(Duration latency) {
+  if (latency >= kMinBacklogLatency) progress_end_time_ = scheduler_.get_time() + kProgressTimeout;
 }
 
 // A server reports at least the duration of the stall as its expected latency.
@@ -88,6 +96,7 @@ void PeerChannel::record_latency(Duration latency) {
     if (late_reply_time_ < now - kCongestionRecoveryTime) congestion_end_time_ = TimePoint::min();
     return;
   }
+  record_progress(latency);
   const TimePoint previous_time = std::exchange(late_reply_time_, now);
   // After a single pause, all late replies arrive together.
   if (previous_time < now - std::min(kOverloadLifetimeFactor * latency, kMaxLateReplyInterval)) return;

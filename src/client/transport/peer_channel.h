@@ -17,6 +17,9 @@ inline constexpr Duration kMinOverloadLatency = 250ms;
 // An overload explains no longer silence.
 inline constexpr Duration kMaxOverloadSilence = 10s;
 
+// A request fails once no quorum has made progress for this long.
+inline constexpr Duration kProgressTimeout = 25s;
+
 // A gateway's link to one server, and what the replies tell about that server. Only a hint: safety never depends on it.
 class PeerChannel {
  public:
@@ -42,7 +45,7 @@ class PeerChannel {
   // Records how long the server took to complete a request.
   void record_request_latency(Duration latency);
   // Records the reply to any request other than a ping.
-  void record_queue_progress();
+  void record_queue_progress(bool has_data);
   void record_sent_write() { write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time()); }
   void record_finished_write() { write_wait_start_time_ = TimePoint::max(); }
   // Counts the payload of the writes whose replies are still needed. `byte_count` may be negative.
@@ -67,6 +70,10 @@ class PeerChannel {
     return scheduler_.get_time() < overload_end_time_ ? overload_latency_ : Duration();
   }
   [[nodiscard]] bool is_overloaded() const { return get_overload_latency() > 0s; }
+  // Whether the server works through a backlog: it is overloaded, or a reply within kProgressTimeout has taken seconds.
+  [[nodiscard]] bool is_progressing() const { return is_overloaded() || scheduler_.get_time() < progress_end_time_; }
+  // Records the reply to a call that has taken `latency`.
+  void record_progress(Duration latency);
   // Whether the server's disk has recently stopped for longer than an overload explains.
   [[nodiscard]] bool is_disk_stalled() const;
   // Whether the overload also delays pings, which pass no disk.
@@ -106,6 +113,7 @@ class PeerChannel {
   Duration expected_latency_{};
   TimePoint report_time_;
   Duration overload_latency_{};
+  TimePoint progress_end_time_ = TimePoint::min();
   TimePoint stall_end_time_ = TimePoint::min();
   TimePoint congestion_end_time_ = TimePoint::min();
   TimePoint write_wait_start_time_ = TimePoint::max();

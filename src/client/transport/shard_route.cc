@@ -4,10 +4,7 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kMaxWriteDelay = 15s;
-constexpr Duration kMaxExtendedTimeout = 2min;
 constexpr Duration kOverloadedWriteTimeout = 20s;
-// An overload may hide another obstacle, such as an unreadable block.
-constexpr Duration kMaxDeadlineExtension = 10min;
 
 }  // namespace
 
@@ -42,17 +39,6 @@ MemberSet ShardRoute::find_with_stalled_writes(Duration timeout) const {
   return members;
 }
 
-bool ShardRoute::needs_overloaded_member(Duration timeout, MemberSet excluded) const {
-  const MemberSet overloaded = find_overloaded();
-  return overloaded.any() && !is_majority(get_all() & ~(find_unreachable(timeout) | overloaded | excluded));
-}
-
-Duration ShardRoute::extend_timeout(Duration timeout) const {
-  if (find_overloaded().none()) return timeout;
-  const MemberSet reachable = get_all() & ~find_unreachable(timeout);
-  return std::max(timeout, std::min(2 * get_overload_latency(reachable), kMaxExtendedTimeout));
-}
-
 Duration ShardRoute::estimate_write_delay() const {
   const MemberSet overloaded = find_overloaded();
   if (overloaded.none()) return 0s;
@@ -71,9 +57,10 @@ Duration ShardRoute::get_overload_latency(MemberSet members) const {
 bool ShardRoute::has_timed_out(TimePoint deadline, bool needs_write_quorum) const {
   const TimePoint now = scheduler_.get_time();
   if (now < deadline) return false;
-  const MemberSet overloaded = find_overloaded();
-  if (overloaded.none() || now >= deadline + kMaxDeadlineExtension) return true;
-  const MemberSet answering = overloaded | ~find_unresponsive(kTimeoutPollInterval);
+  MemberSet progressing;
+  for (size_t index = 0; index < channels_.size(); ++index) progressing[index] = channels_[index]->is_progressing();
+  if (progressing.none() || now >= deadline + kMaxDeadlineExtension) return true;
+  const MemberSet answering = progressing | ~find_unresponsive(kTimeoutPollInterval);
   if (!needs_write_quorum) return !is_majority(answering);
   return !is_write_quorum(answering & ~find_with_stalled_writes(kMaxOverloadSilence));
 }

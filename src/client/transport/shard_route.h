@@ -12,6 +12,9 @@ namespace fedpool::client {
 // A member that has not answered for this long counts as stalled.
 inline constexpr Duration kStallTime = 50ms;
 
+// A backlog may hide another obstacle, such as an unreadable block, so progress delays a timeout by at most this.
+inline constexpr Duration kMaxDeadlineExtension = 10min;
+
 // How often a request calls ShardRoute::has_timed_out() after its deadline.
 inline constexpr Duration kTimeoutPollInterval = 250ms;
 
@@ -50,14 +53,11 @@ class ShardRoute : public replication::ShardQuorum {
   [[nodiscard]] MemberSet find_unreachable(Duration timeout) const;
   // Returns the members whose disk has stalled, or that have finished no write for `timeout`, or longer in an overload.
   [[nodiscard]] MemberSet find_with_stalled_writes(Duration timeout) const;
-  // Whether every majority of the members that answer within `timeout`, without `excluded`, has an overloaded one.
-  [[nodiscard]] bool needs_overloaded_member(Duration timeout, MemberSet excluded) const;
-  // Returns `timeout`, or the longer time that a reachable member needs in an overload, up to a limit.
-  [[nodiscard]] Duration extend_timeout(Duration timeout) const;
   // Returns how long an overload may delay a write quorum, up to a limit. Zero if the quorum is not delayed or
   // unreachable.
   [[nodiscard]] Duration estimate_write_delay() const;
-  // Whether a request must fail. It outlives `deadline` while members answer late, and those that answer are a quorum.
+  // Whether a request must fail. It outlives `deadline` while a member is progressing, and the members that are
+  // progressing or answer promptly are a quorum.
   [[nodiscard]] bool has_timed_out(TimePoint deadline, bool needs_write_quorum = false) const;
   // Returns when has_timed_out(deadline) should be called next.
   [[nodiscard]] TimePoint get_check_time(TimePoint deadline) const {
@@ -73,10 +73,10 @@ class ShardRoute : public replication::ShardQuorum {
     return members;
   }
 
-  // Addresses `request` to one member and sends it.
+  // Addresses `request` to one member and sends it. The caller cancels the call once has_timed_out().
   template <typename Request>
   Task<Result<typename Request::Response>> call_member(rpc::Endpoint& endpoint, size_t index, Request request,
-                                                       Duration timeout) const {
+                                                       Duration timeout = kMaxDeadlineExtension) const {
     request.set_grant_id(to_number(get_grant_id(index)));
     return endpoint.call(get_address(index), request, timeout);
   }

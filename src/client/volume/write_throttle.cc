@@ -10,7 +10,6 @@ namespace {
 constexpr Duration kInterruptionInterval = 60s;
 constexpr Duration kMinPause = 250ms;
 constexpr Duration kMaxPause = 12s;
-constexpr Duration kProgressTimeout = 25s;
 constexpr double kMaxLimitedCount = 256;
 
 }  // namespace

@@ -187,7 +187,7 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(SaturationCase{
         .bottleneck = Bottleneck::kGatewayLink, .limit = 1250, .rack_count = 5, .queue_depth = 64}));
 
-TEST_P(SaturationByReads, KnownIssueSlowDownlinkFailsReads) {
+TEST_P(SaturationByReads, SlowDownlinkFailsNoRead) {
   constexpr uint64_t kReadBytes = 256 * kKiB;
   constexpr size_t kReadCount = 384;
   cluster.get_network().get_conditions().window_bytes = 64 * kKiB;
@@ -200,7 +200,7 @@ TEST_P(SaturationByReads, KnownIssueSlowDownlinkFailsReads) {
     co_return (co_await gateway.read("db", kDefaultVolumeName, index * kReadBytes % kVolumeBytes, kReadBytes)).status();
   };
   status = cluster.run_task(run_until_failure(gateway.get_process(), kReadCount, GetParam().queue_depth, read_part));
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(status), "no read quorum");
+  EXPECT_OK(status);
 }
 
 using KnownIssueOfSaturation = Saturation;

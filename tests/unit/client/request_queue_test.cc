@@ -1,7 +1,5 @@
 // Requests that wait in a gateway for the budget, the bulk window or a quorum.
 
-#include <gtest/gtest-spi.h>
-
 #include "runtime/parallel.h"
 #include "unit/client/shard_fixture.h"
 
@@ -328,7 +326,7 @@ TEST_F(DiskBacklog, WriteDoesNotTimeOutWhileAcknowledgedOnesComplete) {
   EXPECT_GT(to_seconds(simulation.get_time() - start_time), 30);
 }
 
-TEST_F(DiskBacklog, KnownIssueTakeoverTimesOutOnADiskThatAMajorityNeeds) {
+TEST_F(DiskBacklog, TakeoverWaitsForASlowDiskThatAMajorityNeeds) {
   create_shard(3, 1);
   Gateway& gateway = add_gateway();
   ASSERT_OK(write_blocks(gateway, 1000, 1));
@@ -336,8 +334,7 @@ TEST_F(DiskBacklog, KnownIssueTakeoverTimesOutOnADiskThatAMajorityNeeds) {
   ASSERT_OK(write_blocks(gateway, 0, 2));
   stop_server(0);
   cut_links(gateway, {1, 2, 3});
-  const int value = read_block(add_gateway(), 1000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, 1), "Which is: -1");
+  EXPECT_EQ(read_block(add_gateway(), 1000), 1);
 }
 
 }  // namespace

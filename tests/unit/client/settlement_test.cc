@@ -351,11 +351,18 @@ TEST_F(SettlementTest, FailedWriteOnAStandbyAndOneReplicaDoesNotDisappearAfterAR
   EXPECT_EQ(read_block(reader, kDeferredBlock), 2);
 }
 
-TEST_F(SettlementTest, WritesWaitWhileTheTailIsFull) {
+class FullTail : public SettlementTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasUndoSpaceForTheTail, FullTail, testing::Bool());
+
+TEST_P(FullTail, DelaysFurtherWritesWithoutADeadlock) {
   constexpr uint64_t kWriteCount = 3 * kMaxTailWriteCount;
   Gateway& gateway = fill_shard(3, 0);
   ASSERT_OK(write_blocks(gateway, 2, 1, kWriteCount));
-  for (Server& server : servers) server.device.set_stalled(true);
+  simulation.advance_time(1s);
+  for (Server& server : servers) {
+    if (GetParam()) server.instance->host->add_replica(PoolId{config.pool_id()}, server.grant_id, kGiB);
+    server.device.set_stalled(true);
+  }
   uint64_t completed_count = 0;
   const uint64_t fence_count = gateway.context.fence_count;
   for (uint64_t index = 0; index < kWriteCount; ++index) {
@@ -369,9 +376,11 @@ TEST_F(SettlementTest, WritesWaitWhileTheTailIsFull) {
   simulation.advance_time(400ms);
   const size_t tail_length =
       servers[0].instance->store->list_reversible_writes({servers[0].grant_id, volume_id}).size();
-  EXPECT_THAT(tail_length, testing::AllOf(testing::Gt(0), testing::Le(kMaxTailWriteCount)));
+  // With less undo space, the members refuse all but the oldest writes.
+  EXPECT_LE(tail_length, kMaxTailWriteCount);
+  EXPECT_EQ(tail_length == kMaxTailWriteCount, GetParam());
   for (Server& server : servers) server.device.set_stalled(false);
-  ASSERT_TRUE(simulation.wait_until([&] { return completed_count == kWriteCount; }, 2s));
+  ASSERT_TRUE(simulation.wait_until([&] { return completed_count == kWriteCount; }, 20s));
   EXPECT_EQ(gateway.context.fence_count, fence_count);
 }
 

@@ -357,7 +357,7 @@ INSTANTIATE_TEST_SUITE_P(HasUndoSpaceForTheTail, FullTail, testing::Bool());
 TEST_P(FullTail, DelaysFurtherWritesWithoutADeadlock) {
   constexpr uint64_t kWriteCount = 3 * kMaxTailWriteCount;
   Gateway& gateway = fill_shard(3, 0);
-  ASSERT_OK(write_blocks(gateway, 2, 1, kWriteCount));
+  ASSERT_OK(write_blocks(gateway, 2, 1, 2 * kWriteCount));
   simulation.advance_time(1s);
   for (Server& server : servers) {
     if (GetParam()) server.instance->host->add_replica(PoolId{config.pool_id()}, server.grant_id, kGiB);
@@ -367,8 +367,8 @@ TEST_P(FullTail, DelaysFurtherWritesWithoutADeadlock) {
   const uint64_t fence_count = gateway.context.fence_count;
   for (uint64_t index = 0; index < kWriteCount; ++index) {
     gateway.tasks.spawn([&, index]() -> Task<> {
-      EXPECT_OK(
-          co_await gateway.volume.write((2 + index) * kBlockBytes, Buffer::allocate_zeroed(kBlockBytes), gateway));
+      EXPECT_OK(co_await gateway.volume.write((2 + 2 * index) * kBlockBytes, Buffer::allocate_zeroed(2 * kBlockBytes),
+                                              gateway));
       ++completed_count;
     });
   }

@@ -1,4 +1,4 @@
-# A failed write hides its block in a long tail, or beside a full replica (open)
+# A failed write hides its block in a long tail, or beside a full replica
 
 - **Found by:** the developers, as the rest of [an earlier fix](failed-write-hides-block.md).
 
@@ -11,7 +11,8 @@
   replica received the seal but no fence, skipped that write, and answered too. Members would also have to refuse the epochs
   below each such seal. That was not built: other rules may rely on an aborted write never having been acknowledged, and the seeds
   had not found this case. It would also not help where a rewrite lacks a write quorum.
-- **Tests:** `KnownIssue.FailedWriteInALongTailHidesItsBlock`, expected to fail.
+- **Fix:** [the tail has a limit](../../tail-limit.md), and a seal joins no extents.
+- **Tests:** `AbortedWrite.HidesNoBlockInATailAboveTheLimit`.
   `AbortedWrite.SealOfALongTailHidesNoAcknowledgedWriteFromTheDeposedOwner` fails with the attempt.
 
 ## A new block and a full replica

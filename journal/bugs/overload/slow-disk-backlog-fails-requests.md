@@ -8,4 +8,4 @@
 - **Fix:** a flag in the request identifier lets each reply count. The script's write then succeeds after 63 s.
 - **Cost:** none. Servers only echo the identifier.
 - **Tests:** `DiskBacklog.WriteDoesNotTimeOutWhileAcknowledgedOnesComplete`, `tests/reproductions/slow_disk_backlog_fails_requests.py`.
-- **Open:** the script still fails with `SLOWDOWN=1000`, also with the reverted attempt 0a63472c (`DiskBacklog.KnownIssueTakeover*`).
+- **Later:** a takeover still timed out on a slower disk, also with the reverted attempt 0a63472c, until [timeouts followed progress](../../progress-timeouts.md).

@@ -152,6 +152,9 @@ void Ownership::advance_watermark() {
   if (!is_settled_ || has_ended_) return;
   state_.commit_state.advance_watermark(
       {epoch_, uncommitted_writes_.empty() ? last_sequence_ : uncommitted_writes_.front().version.sequence - 1});
+  if (!uncommitted_writes_.empty() && uncommitted_writes_.front().became_oldest != nullptr) {
+    uncommitted_writes_.front().became_oldest->notify_all();
+  }
   if (has_tail_capacity()) watermark_advanced_.notify_all();
 }
 

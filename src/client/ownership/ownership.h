@@ -36,7 +36,8 @@ struct OwnerState {
 // A write that has a version and no write quorum yet.
 struct UncommittedWrite : ListHook {
   Version version;
-  bool is_readable = false;  // A majority has it, and a write quorum is not expected soon.
+  bool is_readable = false;            // A majority has it, and a write quorum is not expected soon.
+  Condition* became_oldest = nullptr;  // If set, notified when the watermark is just below `version`.
 };
 
 // One epoch of a gateway, from the start of its fence. Once it has ended, its requests fail with kCancelled and must be

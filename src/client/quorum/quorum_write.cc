@@ -51,6 +51,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
       co_return absl::ResourceExhaustedError(
           fmt::format("too few members of shard {} have free space", route_.get_config().shard_index()));
     }
+    if (requests_.get_refusing().any()) maybe_repeat_as_oldest();
     send_requests(timer, timer.get_late_members() | ownership_->get_stalled_members());
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (route_.has_timed_out(options_.deadline, goal == Goal::kWriteQuorum)) {
@@ -72,6 +73,17 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
   ownership_->schedule_watermark(requests_.get_succeeded() | requests_.get_pending(),
                                  requests_.get_header().blocks.size());
   co_return absl::OkStatus();
+}
+
+// Members keep undo space for the write just above the watermark, and every later write may wait for that one.
+void QuorumWrite::maybe_repeat_as_oldest() {
+  const Version previous{get_version().epoch, get_version().sequence - 1};
+  const bool is_oldest = ownership_->get_state().commit_state.get_watermark() >= previous;
+  uncommitted_.became_oldest = is_oldest ? nullptr : &wakeup_;
+  if (!is_oldest) return;
+  const MemberSet members = requests_.get_failed() & requests_.get_refusing() & ~repeated_as_oldest_;
+  repeated_as_oldest_ |= members;
+  requests_.reset_members(members);
 }
 
 // Without a write quorum, a value that was read survives an old disk only if that disk is detected. Asks the holders to

@@ -27,6 +27,7 @@ class QuorumWrite {
 
  private:
   [[nodiscard]] bool sync_host_records();
+  void maybe_repeat_as_oldest();
   void report_missed_quorum();
   void send_requests(const HedgeTimer& timer, MemberSet late);
   void maybe_duplicate_requests(HedgeTimer& timer);
@@ -44,6 +45,7 @@ class QuorumWrite {
   Ownership::Wakeup wakeup_;
   MemberRequests requests_;
   std::unique_ptr<MemberRequests> record_syncs_;
+  MemberSet repeated_as_oldest_;
   bool has_reported_missed_quorum_ = false;
 };
 

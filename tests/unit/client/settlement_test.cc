@@ -357,11 +357,11 @@ INSTANTIATE_TEST_SUITE_P(HasUndoSpaceForTheTail, FullTail, testing::Bool());
 TEST_P(FullTail, DelaysFurtherWritesWithoutADeadlock) {
   constexpr uint64_t kWriteCount = 3 * kMaxTailWriteCount;
   Gateway& gateway = fill_shard(3, 0);
-  ASSERT_OK(write_blocks(gateway, 2, 1, 2 * kWriteCount));
+  ASSERT_OK(write_blocks(gateway, 0, 1, kVolumeBytes / kBlockBytes));
   simulation.advance_time(1s);
-  for (Server& server : servers) {
-    if (GetParam()) server.instance->host->add_replica(PoolId{config.pool_id()}, server.grant_id, kGiB);
-    server.device.set_stalled(true);
+  for (const size_t index : {0, 1, 2}) {
+    if (!GetParam()) limit_standby_space(index, 0);
+    servers[index].device.set_stalled(true);
   }
   uint64_t completed_count = 0;
   const uint64_t fence_count = gateway.context.fence_count;
@@ -380,7 +380,7 @@ TEST_P(FullTail, DelaysFurtherWritesWithoutADeadlock) {
   EXPECT_LE(tail_length, kMaxTailWriteCount);
   EXPECT_EQ(tail_length == kMaxTailWriteCount, GetParam());
   for (Server& server : servers) server.device.set_stalled(false);
-  ASSERT_TRUE(simulation.wait_until([&] { return completed_count == kWriteCount; }, 20s));
+  ASSERT_TRUE(simulation.wait_until([&] { return completed_count == kWriteCount; }, 20s)) << completed_count;
   EXPECT_EQ(gateway.context.fence_count, fence_count);
 }
 

@@ -52,9 +52,3 @@ mode put a second state into every read and write. Now the fence fails, and is r
 
 **Cost:** a grant reserves no space for its seals yet. While a member is absent and the metadata of a majority is 11/16 full, each further volume is
 unreadable, where it was read-only (`KnownIssue.SealsThatDoNotFitFailReadsUntilTheMemberReturns`).
-
-## Built but not applied
-
-Commit 2489e753, which is in the history but not in the tree, bounds a gateway's tail to 256 writes, replaces the request timeouts by one that follows
-progress, and resends a refused write without its retry timer. It has its own journal entries. It is not applied because one of its `full_disks` seeds
-never converged, and it had no run together with the explicit recovery.

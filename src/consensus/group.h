@@ -80,7 +80,7 @@ class Group {
   [[nodiscard]] virtual const std::set<std::string>& get_awaited_servers() const = 0;
   // The rebooted voters, if a confirmation of their disks may let the running voters elect a leader.
   [[nodiscard]] virtual std::vector<proto::ServerRef> list_unconfirmed_voters() const = 0;
-  // On the leader: the least free space for MetadataUse::kPlacement among the responsive voters, as last reported.
+  // On the leader: the least free space for MetadataUse::kRepair among the responsive voters, as last reported.
   [[nodiscard]] virtual uint64_t get_free_bytes() const = 0;
   // On the leader: those of them with less than `min_free_bytes`.
   [[nodiscard]] virtual std::vector<proto::ServerRef> list_full_voters(uint64_t min_free_bytes) const = 0;

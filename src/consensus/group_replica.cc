@@ -98,7 +98,7 @@ uint64_t GroupReplica::get_local_free_bytes() const {
   // The next compaction writes the whole snapshot and deletes the entries in one commit.
   const uint64_t compaction_bytes = node_.get_log().get_snapshot().state().size() + 2 * applied_bytes_;
   const uint64_t max_bytes = std::min(metadata.get_max_commit_bytes(), kMaxSnapshotBytes);
-  return std::min(metadata.get_metadata_free_bytes(store::MetadataUse::kPlacement),
+  return std::min(metadata.get_metadata_free_bytes(store::MetadataUse::kRepair),
                   max_bytes - std::min(max_bytes, compaction_bytes));
 }
 
@@ -388,7 +388,7 @@ void GroupReplica::set_awaited_servers(const std::set<std::string>& names) {
 // Another server can take the place of one that is about to join or found the group.
 store::MetadataUse GroupReplica::get_metadata_use(const RaftOutput& output) const {
   const bool is_joining = !node_.may_campaign() || node_.get_log().get_config().is_provisional();
-  return is_joining && output.log_changes && output.log_changes->snapshot ? store::MetadataUse::kPlacement
+  return is_joining && output.log_changes && output.log_changes->snapshot ? store::MetadataUse::kRepair
                                                                           : store::MetadataUse::kEssential;
 }
 

@@ -15,6 +15,10 @@ constexpr uint64_t kMaxCapacityBytes = uint64_t{1} << 56;
 constexpr uint64_t kMaxP99Microseconds = uint64_t{1} << 42;
 constexpr int kMaxCoveredRacks = 16;
 
+// A gateway's limit of writes above its watermark, and the encoding of one of them in replication::AbortedWrites.
+constexpr uint64_t kSealedWriteCount = 256;
+constexpr uint64_t kSealBytesPerWrite = 8;
+
 // The part of the IOPS reserve that repairs may take, at a surcharge.
 constexpr double kRepairReserveFraction = 0.6;
 constexpr double kReservePrice = 2;
@@ -207,8 +211,9 @@ std::string_view describe_rejection(Rejection rejection) {
 Status validate_grant(const proto::Grant& grant) {
   const bool are_iops_valid = grant.write_iops() >= 0 && grant.write_iops() <= grant.iops() + kIopsTolerance &&
                               grant.iops() >= 0 && grant.iops() <= kMaxIops;
-  if (grant.grant_id() != 0 && are_iops_valid && grant.capacity_bytes() <= kMaxCapacityBytes && grant.p99_us() > 0 &&
-      grant.p99_us() <= kMaxP99Microseconds && grant.covered_racks_size() <= kMaxCoveredRacks) {
+  if (grant.grant_id() != 0 && are_iops_valid && grant.capacity_bytes() <= kMaxCapacityBytes &&
+      grant.catalog_bytes() <= kMaxCapacityBytes && grant.p99_us() > 0 && grant.p99_us() <= kMaxP99Microseconds &&
+      grant.covered_racks_size() <= kMaxCoveredRacks) {
     return absl::OkStatus();
   }
   return absl::InvalidArgumentError(
@@ -254,11 +259,35 @@ double get_unsold_iops(const proto::Bid& bid) {
   return std::max(0.0, bid.sellable_iops() - bid.granted_iops() - bid.overhead_iops());
 }
 
-Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) {
+uint64_t compute_seal_allowance(uint64_t capacity_bytes, uint64_t object_count) {
+  return object_count * kSealBytesPerObject +
+         std::min(capacity_bytes / kBlockBytes, kSealedWriteCount) * kSealBytesPerWrite;
+}
+
+uint64_t compute_metadata_bytes(const proto::Grant& grant, HeldMetadata held) {
+  if (held == HeldMetadata::kAll) return 0;
+  return kMetadataBytesPerGrant + 2 * compute_seal_allowance(grant.capacity_bytes(), grant.object_count()) +
+         (held == HeldMetadata::kNothing ? grant.catalog_bytes() : 0);
+}
+
+void take_metadata_space(proto::Bid& bid, uint64_t byte_count) {
+  if (!bid.has_repair_metadata_bytes()) return;
+  bid.set_unsold_metadata_bytes(bid.unsold_metadata_bytes() - std::min(bid.unsold_metadata_bytes(), byte_count));
+  bid.set_repair_metadata_bytes(bid.repair_metadata_bytes() - std::min(bid.repair_metadata_bytes(), byte_count));
+}
+
+bool has_metadata_space(const proto::Bid& bid, uint64_t byte_count, proto::GrantPriority priority) {
+  return !bid.has_repair_metadata_bytes() ||
+         byte_count <=
+             (priority == proto::GRANT_PRIORITY_REPAIR ? bid.repair_metadata_bytes() : bid.unsold_metadata_bytes());
+}
+
+Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority,
+                          HeldMetadata held) {
   const bool is_repair = priority == proto::GRANT_PRIORITY_REPAIR;
   if (bid.is_closed() || (bid.is_slow() && !is_repair)) return Rejection::kClosed;
   if (bid.free_grant_count() <= 0) return Rejection::kGrantCount;
-  if (bid.is_metadata_full() || (bid.is_metadata_scarce() && !is_repair)) return Rejection::kMetadata;
+  if (!has_metadata_space(bid, compute_metadata_bytes(grant, held), priority)) return Rejection::kMetadata;
   if (grant.is_standby()) return Rejection::kNone;
   if (bid.granted_bytes() + grant.capacity_bytes() >
       get_capacity_limit(bid, is_repair && grant.may_borrow_capacity())) {

@@ -17,6 +17,11 @@ inline constexpr double kStandbyReserve = 0.0025;
 // Each replica grant includes this fraction of its capacity for retained blocks.
 inline constexpr double kUndoAllowance = 0.0025;
 
+// The ledger record, the config and the epoch record of a grant, and its part of the pool's log.
+inline constexpr uint64_t kMetadataBytesPerGrant = 1024;
+// One seal record with one aborted write.
+inline constexpr uint64_t kSealBytesPerObject = 224;
+
 enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kMetadata, kCapacity, kIops, kLatency, kStaleBid };
 
 std::string_view describe_rejection(Rejection rejection);
@@ -40,7 +45,23 @@ uint64_t get_unsold_bytes(const proto::Bid& bid);
 double get_repair_iops(const proto::Bid& bid);
 // Returns those that growth can.
 double get_unsold_iops(const proto::Bid& bid);
-Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority);
+// Returns the size of one seal for each of `object_count` objects, and of the aborted writes of one full tail. A grant
+// reserves it twice; see replication::SealSpace.
+uint64_t compute_seal_allowance(uint64_t capacity_bytes, uint64_t object_count);
+bool has_metadata_space(const proto::Bid& bid, uint64_t byte_count, proto::GrantPriority priority);
+
+// What a server already holds of the metadata space that a grant needs.
+enum class HeldMetadata : uint8_t {
+  kNothing,
+  kCatalog,  // It has another grant of the pool.
+  kAll,      // The grant is resized, or is a repair that succeeds the shard's standby there.
+};
+uint64_t compute_metadata_bytes(const proto::Grant& grant, HeldMetadata held = HeldMetadata::kNothing);
+// add_grant() leaves this to its caller, which knows what the server holds.
+void take_metadata_space(proto::Bid& bid, uint64_t byte_count);
+
+Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority,
+                          HeldMetadata held = HeldMetadata::kNothing);
 
 // Returns the p99 latency that a tenant with a target of `p99_us` would get from this server after it admits `grant`;
 // Duration::max() if the queue is unstable.

@@ -81,7 +81,9 @@ class EvictionSearch {
     for (const ListedBid& listed_bid : bids) {
       const proto::Bid& bid = *listed_bid.bid;
       total_ = total_ + Resources{static_cast<double>(bid.sellable_bytes()), bid.sellable_iops()};
-      if (bid.is_closed() || bid.is_slow() || bid.free_grant_count() <= 0 || bid.is_metadata_full()) continue;
+      if (bid.is_closed() || bid.is_slow() || bid.free_grant_count() <= 0 ||
+          !has_metadata_space(bid, kMetadataBytesPerGrant, proto::GRANT_PRIORITY_REPAIR))
+        continue;
       const uint64_t limit_bytes = get_capacity_limit(bid, request.may_borrow_capacity);
       const double spare_bytes = static_cast<double>(limit_bytes) - static_cast<double>(bid.granted_bytes());
       Server& server = servers_.emplace_back(&bid, Resources{spare_bytes, get_repair_iops(bid)});

@@ -19,8 +19,6 @@ constexpr std::string_view kDrainingKey = "market/draining";
 
 // Held back for standby writes, failover reads, repair and metadata.
 constexpr double kIopsReserve = 0.05;
-// Includes the grant's part of its pool's layout and log.
-constexpr uint64_t kMetadataBytesPerGrant = 1024;
 constexpr uint64_t kMaxGrantCount = 16384;
 // Stamps of pools without a grant. An award that outlives its pool's stamp leaves a grant that the pool disowns.
 constexpr size_t kRetainedStampCount = 256;
@@ -33,11 +31,11 @@ bool is_older(const proto::ManagerStamp& left, const proto::ManagerStamp& right)
 }
 
 // `bid` does not include `held`.
-Rejection check_resize(proto::Bid bid, const proto::Grant& held, proto::Grant grant, proto::GrantPriority priority) {
+Rejection check_resize(const proto::Bid& bid, const proto::Grant& held, proto::Grant grant,
+                       proto::GrantPriority priority) {
   if (grant.is_standby()) return Rejection::kNone;
-  bid.clear_is_metadata_scarce();
-  bid.clear_is_metadata_full();
-  if (held.is_standby() || grant.capacity_bytes() > held.capacity_bytes()) return check_admission(bid, grant, priority);
+  if (held.is_standby() || grant.capacity_bytes() > held.capacity_bytes())
+    return check_admission(bid, grant, priority, HeldMetadata::kAll);
   if (grant.iops() <= held.iops() && grant.p99_us() >= held.p99_us()) return Rejection::kNone;
   // A server that has lent capacity can still sell IOPS.
   proto::Bid without_capacity = bid;
@@ -46,7 +44,20 @@ Rejection check_resize(proto::Bid bid, const proto::Grant& held, proto::Grant gr
   grant.clear_capacity_bytes();
   // A repair may depend on a share of the reads, and reads add no overhead.
   if (grant.write_iops() <= held.write_iops()) without_capacity.clear_overhead_iops();
-  return check_admission(without_capacity, grant, priority);
+  return check_admission(without_capacity, grant, priority, HeldMetadata::kAll);
+}
+
+HeldMetadata find_held_metadata(const std::map<GrantId, proto::Grant>& grants, const proto::Grant& grant,
+                                proto::GrantPriority priority) {
+  if (grants.contains(GrantId{grant.grant_id()})) return HeldMetadata::kAll;
+  const bool is_repair = priority == proto::GRANT_PRIORITY_REPAIR && !grant.is_standby();
+  HeldMetadata held = HeldMetadata::kNothing;
+  for (const auto& [grant_id, other] : grants) {
+    if (other.pool_id() != grant.pool_id()) continue;
+    if (is_repair && other.is_standby() && other.shard_index() == grant.shard_index()) return HeldMetadata::kAll;
+    held = HeldMetadata::kCatalog;
+  }
+  return held;
 }
 
 // A server can restart with fewer IOPS than it has granted. Each manager then sees a reduced grant, and repairs it.
@@ -94,7 +105,8 @@ Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Sha
 }
 
 std::pair<uint64_t, uint64_t> Ledger::get_metadata_usage() const {
-  const uint64_t used_bytes = std::max(metadata_.get_metadata_used_bytes(), grants_.size() * kMetadataBytesPerGrant);
+  const uint64_t used_bytes = std::max(metadata_.get_metadata_used_bytes() + metadata_.get_metadata_reserved_bytes(),
+                                       grants_.size() * kMetadataBytesPerGrant);
   const uint64_t unreserved_bytes =
       bid_.free_grant_count() > 0 ? metadata_.get_metadata_capacity_bytes() - grants_.size() * kMetadataBytesPerGrant
                                   : 0;
@@ -140,7 +152,7 @@ Task<Result<proto::AwardRequest::Response>> Ledger::award_grants(proto::AwardReq
   Changes changes;
   std::vector<const proto::Grant*> changed_grants;
   for (const proto::Grant& grant : request.grants()) {
-    const Rejection rejection = try_admit(next_bid, grant, request.priority());
+    const Rejection rejection = try_admit(next_bid, grant, request.priority(), !changed_grants.empty());
     response.add_rejection_reasons(std::string(describe_rejection(rejection)));
     store::MetadataChange change{make_key(kGrantPrefix, grant.grant_id()), grant.SerializeAsString()};
     const auto held = grants_.find(GrantId{grant.grant_id()});
@@ -249,8 +261,8 @@ proto::Bid Ledger::get_bid() const {
   const shaper::DeviceHealth health = shaper_.get_device_health();
   bid.set_is_closed(is_draining_ || health.is_stalled);
   bid.set_is_slow(health.is_slow);
-  bid.set_is_metadata_scarce(metadata_.get_metadata_free_bytes(store::MetadataUse::kGrowth) == 0);
-  bid.set_is_metadata_full(metadata_.get_metadata_free_bytes(store::MetadataUse::kRepair) == 0);
+  bid.set_unsold_metadata_bytes(metadata_.get_metadata_free_bytes(store::MetadataUse::kGrowth));
+  bid.set_repair_metadata_bytes(metadata_.get_metadata_free_bytes(store::MetadataUse::kRepair));
   if (hooks_.complete_bid) hooks_.complete_bid(bid);
   bid.set_is_repair_pending(scheduler_.get_time() < repair_pending_until_);
   return bid;
@@ -283,14 +295,18 @@ Status Ledger::check_award(const proto::AwardRequest& request) const {
                                         latest->second.stamp.term(), latest->second.stamp.log_index()));
 }
 
-Rejection Ledger::try_admit(proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) const {
+Rejection Ledger::try_admit(proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority,
+                            bool has_catalog_space) const {
   const auto entry = grants_.find(GrantId{grant.grant_id()});
   const proto::Grant* held = entry == grants_.end() ? nullptr : &entry->second;
   if (held != nullptr) remove_grant(bid, *held);
-  const Rejection rejection =
-      held == nullptr ? check_admission(bid, grant, priority) : check_resize(bid, *held, grant, priority);
+  const HeldMetadata held_metadata = std::max(find_held_metadata(grants_, grant, priority),
+                                              has_catalog_space ? HeldMetadata::kCatalog : HeldMetadata::kNothing);
+  const Rejection rejection = held == nullptr ? check_admission(bid, grant, priority, held_metadata)
+                                              : check_resize(bid, *held, grant, priority);
   if (rejection == Rejection::kNone || FEDPOOL_PLANTED_BUG("market.award_skips_admission")) {
     add_grant(bid, grant);
+    take_metadata_space(bid, compute_metadata_bytes(grant, held_metadata));
     return Rejection::kNone;
   }
   FEDPOOL_COVER("market.rejected_award");

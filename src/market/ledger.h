@@ -91,7 +91,8 @@ class Ledger {
   [[nodiscard]] Status check_server_id(uint64_t server_id) const;
   [[nodiscard]] Status check_award(const proto::AwardRequest& request) const;
   // Adds `grant` to `bid` in place of its present amounts, unless it is rejected.
-  [[nodiscard]] Rejection try_admit(proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority) const;
+  [[nodiscard]] Rejection try_admit(proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority,
+                                    bool has_catalog_space) const;
   void raise_stamp(PoolId pool_id, const proto::ManagerStamp& stamp, Changes& changes);
   void prune_stamps(Changes& changes);
   void update_share(PoolId pool_id);

@@ -95,8 +95,10 @@ class Planner {
     const bool are_prices_current =
         shard_ != nullptr && shard_->replica_count > 0 && has_equal_amounts(shard_->grant, shard.grant);
     shard_ = &shard;
-    if (!are_prices_current && shard.replica_count > 0) {
-      for (Bidder& bidder : bidders_) update_price(bidder);
+    for (Bidder& bidder : bidders_) {
+      if (shard.replica_count > 0 &&
+          (!are_prices_current || bidder.rejection == Rejection::kMetadata || is_metadata_short(bidder)))
+        update_price(bidder);
     }
     for (auto& [name, rack] : racks_) rack = {.has_member = rack.has_member};
     for (const proto::ServerRef& server : shard.replicas) racks_[server.rack()].has_replica = true;
@@ -106,8 +108,22 @@ class Planner {
     for (Bidder& bidder : bidders_) bidder.shared_peer_count = 0;
   }
 
+  [[nodiscard]] HeldMetadata find_held_metadata(const Bidder& bidder, const proto::Grant& grant) const {
+    const bool is_repair = get_priority(request_.purpose) == proto::GRANT_PRIORITY_REPAIR && !grant.is_standby();
+    if (is_repair &&
+        std::ranges::count(shard_->standbys, bidder.bid.server().server_id(), &proto::ServerRef::server_id) > 0)
+      return HeldMetadata::kAll;
+    return bidder.is_member ? HeldMetadata::kCatalog : HeldMetadata::kNothing;
+  }
+
+  // The metadata space depends on the shard, also where the amounts are equal.
+  [[nodiscard]] bool is_metadata_short(const Bidder& bidder) const {
+    return !has_metadata_space(bidder.bid, compute_metadata_bytes(shard_->grant), get_priority(request_.purpose));
+  }
+
   void update_price(Bidder& bidder) const {
-    bidder.rejection = check_admission(bidder.bid, shard_->grant, get_priority(request_.purpose));
+    bidder.rejection = check_admission(bidder.bid, shard_->grant, get_priority(request_.purpose),
+                                       find_held_metadata(bidder, shard_->grant));
     if (bidder.rejection == Rejection::kNone) bidder.price = pricing_.compute_replica_price(bidder, shard_->grant);
   }
 
@@ -157,8 +173,9 @@ class Planner {
     grant.set_grant_id(to_number(random_.draw_id<GrantId>()));
     if (!grant.is_standby()) bidder.planned_bytes += get_backfill_bytes(grant);
     add_grant(bidder.bid, grant);
-    update_price(bidder);
+    take_metadata_space(bidder.bid, compute_metadata_bytes(grant, find_held_metadata(bidder, grant)));
     bidder.is_member = bidder.rack->has_member = true;
+    update_price(bidder);
     if (grant.is_standby()) {
       bidder.rack->has_standby = true;
     } else {
@@ -188,8 +205,8 @@ class Planner {
     Bidder* holder = find_bidder(replica.server);
     if (holder == nullptr || holder->bid.granted_bytes() < replica.grant.capacity_bytes()) return false;
     remove_grant(holder->bid, replica.grant);
-    const bool is_admissible =
-        check_admission(holder->bid, shard_->grant, get_priority(request_.purpose)) == Rejection::kNone;
+    const bool is_admissible = check_admission(holder->bid, shard_->grant, get_priority(request_.purpose),
+                                               HeldMetadata::kAll) == Rejection::kNone;
     add_grant(holder->bid, is_admissible ? shard_->grant : replica.grant);
     update_price(*holder);
     if (is_admissible) plan_.placement.resizable_replicas.push_back(replica);
@@ -334,7 +351,9 @@ class Planner {
               : server.rack() == covered_replica->rack() && server.server_id() != covered_replica->server_id();
       if (!is_rack_permitted || bidder.rack->has_standby || is_leaving(bidder)) return INFINITY;
       if (random_.draw_below(bidders_.size()) >= kMaxStandbyBidderCount) return INFINITY;
-      if (check_admission(bidder.bid, grant, get_priority(request_.purpose)) != Rejection::kNone) return INFINITY;
+      if (check_admission(bidder.bid, grant, get_priority(request_.purpose), find_held_metadata(bidder, grant)) !=
+          Rejection::kNone)
+        return INFINITY;
       return pricing_.compute_server_price(bidder.bid, grant);
     });
     if (winner != nullptr) assign_grant(*winner, std::move(grant));

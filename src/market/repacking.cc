@@ -72,7 +72,7 @@ class RepackingSearch {
   void add_server(const proto::BidRequest::Response& response) {
     const proto::Bid& bid = response.bid();
     if (bid.is_closed() || bid.is_slow() || bid.is_repair_pending() || bid.free_grant_count() <= 0 ||
-        bid.is_metadata_scarce())
+        !has_metadata_space(bid, kMetadataBytesPerGrant, proto::GRANT_PRIORITY_GROWTH))
       return;
     const Resources spare{static_cast<double>(bid.sellable_bytes()) - static_cast<double>(bid.granted_bytes()),
                           bid.sellable_iops() - bid.granted_iops() - bid.overhead_iops()};

@@ -57,10 +57,6 @@ bool CommitState::is_awaiting_read(VersionedRange write) const {
          !aborts_any_block(write);
 }
 
-size_t CommitState::count_seal_records() const {
-  return seals_.size() + aborted_writes_.size() - std::min(aborted_writes_.size(), kMaxAbortedWritesCount);
-}
-
 bool CommitState::is_rewrite_after_abort(Version version, VersionedRange write) const {
   return std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
     return write.version.epoch < version.epoch && version.epoch == writes.last_rewrite.epoch &&

@@ -47,8 +47,6 @@ class CommitState {
   // Returns what aborts the deferred versions above `extent`, the result of a read. Empty if they are aborted already.
   [[nodiscard]] std::vector<AbortedWrites> find_bypassed_writes(const Extent& extent) const;
   [[nodiscard]] bool has_aborted_writes() const { return !aborted_writes_.empty(); }
-  // Adjacent seals merge, but their aborted writes may not. Those that reads add do not raise the result.
-  [[nodiscard]] size_t count_seal_records() const;
 
   // No settled version above this one lacks a write quorum, and no void one above it was left without a rewrite.
   [[nodiscard]] Version get_incomplete_through() const { return incomplete_through_; }

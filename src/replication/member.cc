@@ -1,7 +1,6 @@
 #include "replication/member.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <xxhash.h>
 
@@ -221,11 +220,6 @@ void Member::mark_synced() {
   mark_recovered();
 }
 
-std::string Member::get_seal_key(std::optional<VolumeId> volume_id) const {
-  return fmt::format("replication/seals/{:016x}/{}", to_number(grant_id_),
-                     volume_id ? std::to_string(to_number(*volume_id)) : "");
-}
-
 VolumeState& Member::get_volume_state(VolumeId volume_id) {
   const auto [entry, is_new] = volumes_.try_emplace(volume_id);
   if (is_new) {
@@ -233,7 +227,7 @@ VolumeState& Member::get_volume_state(VolumeId volume_id) {
     CommitState& commit_state = entry->second.commit_state;
     commit_state.advance_watermark(context_.store.get_watermark(get_object_id(volume_id)));
     proto::CommitState stored;
-    if (stored.ParseFromString(context_.metadata.get_metadata(get_seal_key(volume_id)).value_or(""))) {
+    if (stored.ParseFromString(seal_space_.load_record(volume_id).value_or(""))) {
       commit_state.merge(stored);
     }
   }
@@ -243,10 +237,7 @@ VolumeState& Member::get_volume_state(VolumeId volume_id) {
 std::set<VolumeId> Member::list_stored_volumes() const {
   const std::vector<VolumeId> with_blocks = context_.store.list_volumes(grant_id_);
   std::set<VolumeId> volume_ids(with_blocks.begin(), with_blocks.end());
-  const std::string prefix = get_seal_key(std::nullopt);
-  for (const auto& [key, value] : context_.metadata.list_metadata(prefix)) {
-    if (uint32_t number = 0; absl::SimpleAtoi(key.substr(prefix.size()), &number)) volume_ids.insert(VolumeId{number});
-  }
+  for (const VolumeId volume_id : seal_space_.list_volumes()) volume_ids.insert(volume_id);
   return volume_ids;
 }
 
@@ -337,33 +328,26 @@ Task<> Member::wait_for_writes() {
   }
 }
 
-Task<Status> Member::persist_seals(VolumeId volume_id) {
-  void_versions_added_.notify_all();
-  const CommitState& commit_state = get_volume_state(volume_id).commit_state;
+std::optional<std::string> Member::make_seal_record(const CommitState& commit_state) const {
   proto::CommitState message = commit_state.to_message();
   message.clear_watermark();
   for (std::string* version :
        {message.mutable_seal_floor(), message.mutable_incomplete_through(), message.mutable_complete_through()}) {
     if (decode_object<Version>(to_bytes(*version)) == Version{}) version->clear();
   }
-  store::MetadataChange change{get_seal_key(volume_id)};
   const Version converged_through = get_config_start(quorum_ ? get_config().converged_number() : 0);
   const bool is_needed = !message.seals().empty() || commit_state.get_incomplete_through() > converged_through;
-  if (is_needed) change.value = message.SerializeAsString();
-  if (context_.metadata.get_metadata(change.key) == change.value) co_return absl::OkStatus();
-  Status status = co_await context_.metadata.commit_metadata_for(store::MetadataUse::kReplica, {std::move(change)});
+  return is_needed ? std::optional(message.SerializeAsString()) : std::nullopt;
+}
+
+Task<Status> Member::persist_seals(VolumeId volume_id) {
+  void_versions_added_.notify_all();
+  Status status =
+      co_await seal_space_.store_record(volume_id, make_seal_record(get_volume_state(volume_id).commit_state));
   const bool blocks_sync =
       absl::IsResourceExhausted(status) && !is_standby() && status_.synced_number != config_number_;
   if (blocks_sync && !std::exchange(status_.lacks_seal_space, true)) notify_change();
   co_return status;
-}
-
-bool Member::has_seal_space() const {
-  constexpr size_t kFirstSealCount = 8;
-  const store::MetadataStore& metadata = context_.metadata;
-  return metadata.get_metadata_free_bytes(store::MetadataUse::kSeal) > 0 ||
-         (metadata.get_metadata_free_bytes(store::MetadataUse::kPlacement) > 0 &&
-          metadata.list_metadata(get_seal_key(std::nullopt)).size() < kFirstSealCount);
 }
 
 Task<> Member::delete_volume(VolumeId volume_id) {

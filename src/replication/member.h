@@ -13,6 +13,7 @@
 #include "replication/replica_host.h"
 #include "replication/resumption_record.h"
 #include "replication/resumption_tokens.h"
+#include "replication/seal_space.h"
 #include "replication/shaped_store.h"
 #include "replication/suspect_blocks.h"
 #include "replication/turn_queue.h"
@@ -193,8 +194,9 @@ class Member {
     return !running_writes_.empty() && running_writes_.front().number <= write_count;
   }
   Task<Status> persist_seals(VolumeId volume_id);
-  // Whether a gateway may add a seal.
-  [[nodiscard]] bool has_seal_space() const;
+  // Returns nullopt if nothing of `commit_state` has to be durable.
+  [[nodiscard]] std::optional<std::string> make_seal_record(const CommitState& commit_state) const;
+  SealSpace& get_seal_space() { return seal_space_; }
   Task<> delete_volume(VolumeId volume_id);
 
   // Reads the view through the shaper, and records the range for repair if it is corrupt.
@@ -228,7 +230,6 @@ class Member {
   void install_config(std::shared_ptr<const ShardQuorum> quorum, State state);
   [[nodiscard]] bool is_verified_since_rejoin() const;
   void wake_waiters();
-  [[nodiscard]] std::string get_seal_key(std::optional<VolumeId> volume_id) const;
 
   MemberContext& context_;
   PoolId pool_id_;
@@ -255,6 +256,7 @@ class Member {
   std::map<VolumeId, VolumeState> volumes_;
   std::shared_ptr<const VolumeSet> volume_set_ = std::make_shared<VolumeSet>();
   SuspectBlocks suspect_blocks_{context_.metadata, grant_id_};
+  SealSpace seal_space_{context_.metadata, grant_id_};
   uint64_t write_count_ = 0;
   IntrusiveList<RunningWrite> running_writes_;
   Condition write_completed_;

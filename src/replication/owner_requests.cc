@@ -132,6 +132,9 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
       std::move(request.checksums),           header.watermark};
   write.is_reversible = true;
   write.priority = get_write_priority(header);
+  if (write.priority != store::WritePriority::kRecovery && !member.get_seal_space().admit_write(header.volume_id)) {
+    co_return member.is_standby() ? ReplyStatus::kOverloaded : ReplyStatus::kNoSpace;
+  }
   // The reservation covers all pieces, so that a refused write leaves nothing behind.
   market::SpaceBudget::Reservation reservation;
   if (!(co_await member.get_context().space.reserve_space(write, reservation, get_standby_use(member, header))).ok()) {
@@ -366,7 +369,7 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   CommitState sealed = commit_state;
   sealed.merge(request.commit_state());
   // A refused seal must not stay in memory, because every later synchronization would have to store it.
-  if (sealed.count_seal_records() > commit_state.count_seal_records() && !member.has_seal_space()) {
+  if (!member.get_seal_space().has_space(volume_id, member.make_seal_record(sealed))) {
     FEDPOOL_COVER("replication.seal_refused");
     co_return absl::ResourceExhaustedError("the metadata map has no space for another seal");
   }

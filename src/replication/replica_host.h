@@ -77,6 +77,8 @@ class ReplicaHost {
   // Call before the award is acknowledged, because gateways and peers may deliver the first config.
   // `capacity_bytes` is 0 for a standby.
   virtual void add_replica(PoolId pool_id, GrantId grant_id, uint64_t capacity_bytes) = 0;
+  // Reserves metadata space for the seals of an added grant, until its removal. See SealSpace.
+  virtual void set_seal_allowance(GrantId /*grant_id*/, uint64_t /*allowance_bytes*/) {}
   // Stops serving the grant at once, and returns when its data is durably deleted. Free the grant in the ledger after.
   virtual Task<> remove_replica(GrantId grant_id) = 0;
   // Delivers a committed config to the local members that it names. An older config is ignored.

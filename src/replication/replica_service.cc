@@ -82,10 +82,15 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     entry.member->set_volumes(pool.volumes);
   }
 
+  void set_seal_allowance(GrantId grant_id, uint64_t allowance_bytes) override {
+    if (const MemberPtr member = find_member(grant_id)) member->get_seal_space().set_allowance(allowance_bytes);
+  }
+
   Task<> remove_replica(GrantId grant_id) override {
     MemberPtr member = find_member(grant_id);
     if (member) {
       member->deactivate();
+      member->get_seal_space().release_reservation();
       members_by_grant_.erase(grant_id);
       entries_.erase(grant_id);
       std::vector<MemberPtr>& pool_members = pools_.at(member->get_pool_id()).members;

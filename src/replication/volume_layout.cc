@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <iterator>
 
 namespace fedpool::replication {
 
@@ -12,6 +13,15 @@ std::vector<uint32_t> list_shard_indices(const proto::VolumeSegment& segment) {
   for (uint32_t index = 0; index < bitmap.size() * CHAR_BIT; ++index) {
     if ((bitmap[index / CHAR_BIT] >> (index % CHAR_BIT) & 1) != 0) indices.push_back(index);
   }
+  return indices;
+}
+
+std::vector<uint32_t> list_volume_shards(const proto::VolumeLayout& volume) {
+  std::vector<uint32_t> indices;
+  for (const proto::VolumeSegment& segment : volume.segments())
+    std::ranges::copy(list_shard_indices(segment), std::back_inserter(indices));
+  std::ranges::sort(indices);
+  indices.erase(std::ranges::unique(indices).begin(), indices.end());
   return indices;
 }
 

@@ -49,11 +49,12 @@ uint64_t count_occupied_blocks(const WriteRecord& write, const UndoLog& undo_log
 uint64_t get_lendable_bytes(const Geometry& geometry) { return geometry.index_capacity_bytes / 2; }
 
 // A change that can remove extents may use a reserve, so that a full index can shrink. Any other leaves room for the
-// essential changes of the metadata map. `headroom_bytes` must stay free.
+// reservations and the essential changes of the metadata map. `headroom_bytes` must stay free.
 Result<Growth> admit_index_growth(Growth growth, bool removes_extents, const StoreState& state, const Growth& pending,
                                   const Geometry& geometry, uint64_t headroom_bytes = 0) {
-  const uint64_t metadata_bytes = state.metadata.get_encoded_bytes() + pending.metadata_bytes +
-                                  (removes_extents ? 0 : geometry.metadata_capacity_bytes / 8);
+  const uint64_t metadata_bytes =
+      state.metadata.get_encoded_bytes() + pending.metadata_bytes +
+      (removes_extents ? 0 : state.metadata.get_reserved_bytes() + geometry.metadata_capacity_bytes / 8);
   const uint64_t lent_bytes = std::min(metadata_bytes - std::min(metadata_bytes, geometry.metadata_capacity_bytes),
                                        get_lendable_bytes(geometry));
   const uint64_t capacity_bytes =
@@ -110,10 +111,12 @@ Result<Growth> admit_metadata(const JournalRecord& record, const StoreState& sta
   const uint64_t used_bytes = state.metadata.get_encoded_bytes();
   const uint64_t total_bytes = used_bytes + pending.metadata_bytes + new_bytes;
   const uint64_t limit_bytes = get_metadata_limit_bytes(compute_metadata_space(state, geometry), metadata_record.use);
-  if (total_bytes > limit_bytes) {
+  const uint64_t reserved_bytes =
+      metadata_record.use == MetadataUse::kEssential ? 0 : state.metadata.get_reserved_bytes();
+  if (total_bytes + reserved_bytes > limit_bytes) {
     return absl::ResourceExhaustedError(
-        fmt::format("the metadata map is full: used_bytes={} plus new_bytes={} exceeds limit_bytes={}", used_bytes,
-                    new_bytes, limit_bytes));
+        fmt::format("the metadata map is full: used_bytes={} plus new_bytes={} exceeds limit_bytes={}",
+                    used_bytes + reserved_bytes, new_bytes, limit_bytes));
   }
   if (total_bytes <= geometry.metadata_capacity_bytes) return growth;
   const uint64_t max_index_bytes = geometry.index_capacity_bytes + geometry.metadata_capacity_bytes - total_bytes;

@@ -16,14 +16,17 @@ struct MetadataChange {
   std::optional<std::string> value;  // nullopt deletes the key.
 };
 
-// Each use of the map stops at its value in sixteenths of the space, so that the later ones have room.
+// Returns the space that one pair takes: an upper bound of the encoded size of a record with only this pair.
+constexpr uint64_t get_metadata_entry_bytes(std::string_view key, std::string_view value) {
+  return key.size() + value.size() + 16;
+}
+
+// The stored and the reserved bytes may reach the value of a use, in eighths of the space.
 enum class MetadataUse : uint8_t {
-  kGrowth = 8,      // New pools, shards, volumes and credentials.
-  kSeal = 11,       // The seals that gateways add.
-  kPlacement = 12,  // New voters, and a grant's first seals, so that one pool's seals leave room for the others'.
-  kRepair = 13,     // The grants of repairs.
-  kReplica = 14,    // The layouts and seals that the present grants need.
-  kEssential = 16,  // Elections, deletions, and records of a bounded size.
+  kGrowth = 4,     // What is sold: new pools, shards, volumes and credentials.
+  kRepair = 6,     // The reserve for the grants of repairs, and for new voters.
+  kOverflow = 7,   // What peers have admitted: catalogs, and seals beyond their reservation.
+  kEssential = 8,  // Reserved seals, and records of a bounded size. Only the stored bytes count.
 };
 
 constexpr uint64_t get_metadata_limit_bytes(uint64_t space_bytes, MetadataUse use) {
@@ -56,9 +59,14 @@ class MetadataStore {
   // The capacity, and what the map can borrow from the block index at present.
   [[nodiscard]] virtual uint64_t get_metadata_space_bytes() const { return get_metadata_capacity_bytes(); }
   [[nodiscard]] virtual uint64_t get_metadata_used_bytes() const = 0;
+  // Keeps `byte_count` free for `owner`, in place of its earlier reservation and until the store is closed. It always
+  // succeeds, so check get_metadata_free_bytes() before the promise. The owner lowers it by what it commits.
+  virtual void reserve_metadata(const std::string& /*owner*/, uint64_t /*byte_count*/) {}
+  [[nodiscard]] virtual uint64_t get_metadata_reserved_bytes() const { return 0; }
   [[nodiscard]] uint64_t get_metadata_free_bytes(MetadataUse use) const {
     const uint64_t limit_bytes = get_metadata_limit_bytes(get_metadata_space_bytes(), use);
-    return limit_bytes - std::min(limit_bytes, get_metadata_used_bytes());
+    const uint64_t reserved_bytes = use == MetadataUse::kEssential ? 0 : get_metadata_reserved_bytes();
+    return limit_bytes - std::min(limit_bytes, get_metadata_used_bytes() + reserved_bytes);
   }
   // A commit whose encoding is larger fails with kResourceExhausted.
   [[nodiscard]] virtual uint64_t get_max_commit_bytes() const { return get_metadata_capacity_bytes(); }

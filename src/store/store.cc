@@ -164,6 +164,10 @@ class DeviceStore final : public Store {
   }
   [[nodiscard]] uint64_t get_max_commit_bytes() const override { return pipeline_.get_max_record_bytes(); }
   [[nodiscard]] uint64_t get_metadata_used_bytes() const override { return state_->metadata.get_encoded_bytes(); }
+  void reserve_metadata(const std::string& owner, uint64_t byte_count) override {
+    state_->metadata.set_reservation(owner, byte_count);
+  }
+  [[nodiscard]] uint64_t get_metadata_reserved_bytes() const override { return state_->metadata.get_reserved_bytes(); }
 
  private:
   const Geometry geometry_;

@@ -33,6 +33,11 @@ void MetadataMap::apply_changes(MetadataRecord record) {
   }
 }
 
+void MetadataMap::set_reservation(const std::string& owner, uint64_t byte_count) {
+  if (const auto node = reservations_.extract(owner)) reserved_bytes_ -= node.mapped();
+  if (byte_count > 0) reserved_bytes_ += reservations_[owner] = byte_count;
+}
+
 StoreState::StoreState(const Geometry& geometry, uint64_t memory_limit_bytes)
     : index(geometry.data.get_end(), compute_memory_budget(geometry, memory_limit_bytes).index_bytes) {}
 

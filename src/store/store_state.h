@@ -16,7 +16,10 @@ class MetadataMap {
   void apply_changes(MetadataRecord record);
   // Returns by how much `record` would change get_encoded_bytes().
   [[nodiscard]] int64_t compute_growth(const MetadataRecord& record) const;
+  // See MetadataStore::reserve_metadata().
+  void set_reservation(const std::string& owner, uint64_t byte_count);
 
+  [[nodiscard]] uint64_t get_reserved_bytes() const { return reserved_bytes_; }
   [[nodiscard]] const EntryMap& get_entries() const { return entries_; }
   // Returns an upper bound of the size of the map in a checkpoint.
   [[nodiscard]] uint64_t get_encoded_bytes() const { return encoded_bytes_; }
@@ -26,6 +29,8 @@ class MetadataMap {
 
   EntryMap entries_;
   uint64_t encoded_bytes_ = 0;
+  absl::btree_map<std::string, uint64_t> reservations_;
+  uint64_t reserved_bytes_ = 0;
 };
 
 // The result of applying the durable journal records in order.

@@ -42,7 +42,7 @@ PoolId parse_pool_id(const std::string& key) {
 // The size of all but the volumes is bounded by the number of grants.
 store::MetadataUse get_metadata_use(const std::vector<store::MetadataChange>& changes) {
   const auto is_volume = [](const auto& change) { return change.value && absl::StrContains(change.key, "/volume/"); };
-  return std::ranges::any_of(changes, is_volume) ? store::MetadataUse::kReplica : store::MetadataUse::kEssential;
+  return std::ranges::any_of(changes, is_volume) ? store::MetadataUse::kOverflow : store::MetadataUse::kEssential;
 }
 
 }  // namespace
@@ -64,6 +64,7 @@ Message LayoutStore::load_message(const std::string& key) const {
 void LayoutStore::save_catalog(proto::PoolLayout catalog) {
   const PoolId pool_id{catalog.pool_id()};
   if (catalog.revision() < load_catalog_index(pool_id).revision()) return;
+  reserve_catalog(pool_id, 0);
   std::set<std::string> deleted_keys = list_keys(make_key(pool_id, "volume/"));
   for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
     const uint32_t volume_id = volume.volume_id();
@@ -117,7 +118,12 @@ void LayoutStore::erase_config(PoolId pool_id, uint32_t shard_index) {
   set_value(make_config_key(pool_id, shard_index), std::nullopt);
 }
 
+void LayoutStore::reserve_catalog(PoolId pool_id, uint64_t byte_count) {
+  metadata_.reserve_metadata(make_catalog_key(pool_id), byte_count);
+}
+
 void LayoutStore::erase_pool(PoolId pool_id) {
+  reserve_catalog(pool_id, 0);
   for (const std::string& key : list_keys(make_key(pool_id, ""))) set_value(key, std::nullopt);
 }
 

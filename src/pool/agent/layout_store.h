@@ -28,6 +28,8 @@ class LayoutStore {
   proto::PoolLayout save_catalog_changes(proto::PoolLayout changes, const std::set<uint32_t>& deleted_ids);
   void erase_config(PoolId pool_id, uint32_t shard_index);
   void erase_pool(PoolId pool_id);
+  // Keeps space for the pool's first catalog, until save_catalog() or erase_pool().
+  void reserve_catalog(PoolId pool_id, uint64_t byte_count);
   // Makes the changes so far durable without the delay. Fails only if those of `pool_id` do.
   Task<Status> flush(PoolId pool_id);
 

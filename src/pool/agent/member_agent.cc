@@ -231,7 +231,7 @@ void MemberAgent::admit_grant(const proto::Grant& grant) {
   const PoolId pool_id{grant.pool_id()};
   context_.replica_host.add_replica(pool_id, GrantId{grant.grant_id()},
                                     grant.is_standby() ? 0 : grant.capacity_bytes());
-  pools_.try_emplace(pool_id, context_, pool_id).first->second.add_grant(GrantId{grant.grant_id()});
+  pools_.try_emplace(pool_id, context_, pool_id).first->second.add_grant(grant);
 }
 
 Task<> MemberAgent::release_grant(proto::Grant grant) {

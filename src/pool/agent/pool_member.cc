@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "pool/recovery/pool_rebuild.h"
 #include "pool/state/volume_allocation.h"
+#include "replication/volume_layout.h"
 #include "rpc/hedged_call.h"
 #include "runtime/parallel.h"
 
@@ -86,8 +87,29 @@ bool AgentContext::try_acquire_directory_call() {
 
 PoolMember::PoolMember(AgentContext& context, PoolId pool_id)
     : context_(context), pool_id_(pool_id), report_scheduled_(context.server.runtime) {
-  apply_catalog(context.layout_store.load_catalog(pool_id));
+  const proto::PoolLayout catalog = context.layout_store.load_catalog(pool_id);
+  for (const proto::VolumeLayout& volume : catalog.volumes()) count_objects(volume, 1);
+  apply_catalog(catalog);
   tasks_.spawn(run_reports());
+}
+
+void PoolMember::add_grant(const proto::Grant& grant) {
+  grant_ids_.insert(GrantId{grant.grant_id()});
+  if (catalog_revision_ == 0) context_.layout_store.reserve_catalog(pool_id_, grant.catalog_bytes());
+  reserve_seals(grant);
+}
+
+void PoolMember::count_objects(const proto::VolumeLayout& volume, int sign) {
+  for (const uint32_t shard_index : replication::list_volume_shards(volume)) object_counts_[shard_index] += sign;
+}
+
+void PoolMember::reserve_seals(const proto::Grant& grant) const {
+  const auto counted = object_counts_.find(grant.shard_index());
+  const uint32_t object_count = counted == object_counts_.end() ? 0 : counted->second;
+  context_.replica_host.set_seal_allowance(
+      GrantId{grant.grant_id()},
+      market::compute_seal_allowance(grant.capacity_bytes(),
+                                     catalog_revision_ == 0 ? grant.object_count() : object_count));
 }
 
 bool PoolMember::prune_grants() {
@@ -108,6 +130,12 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
     adopt_catalog(std::move(*changes.mutable_catalog()));
   } else if (update.base_catalog_revision() == catalog_revision_) {
     const auto& deleted_ids = update.deleted_volume_ids();
+    const auto load_volume = [&](uint32_t id) { return context_.layout_store.load_volume(pool_id_, VolumeId{id}); };
+    for (const uint32_t volume_id : deleted_ids) count_objects(load_volume(volume_id), -1);
+    for (const proto::VolumeLayout& volume : changes.catalog().volumes()) {
+      count_objects(load_volume(volume.volume_id()), -1);
+      count_objects(volume, 1);
+    }
     apply_catalog(
         context_.layout_store.save_catalog_changes(changes.catalog(), {deleted_ids.begin(), deleted_ids.end()}));
   }
@@ -141,6 +169,8 @@ uint64_t PoolMember::get_block_count(VolumeId volume_id, uint32_t shard_index) c
 
 void PoolMember::adopt_catalog(proto::PoolLayout catalog) {
   if (catalog.revision() <= catalog_revision_) return;
+  object_counts_.clear();
+  for (const proto::VolumeLayout& volume : catalog.volumes()) count_objects(volume, 1);
   apply_catalog(catalog);
   context_.layout_store.save_catalog(std::move(catalog));
 }
@@ -153,6 +183,10 @@ void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
   std::vector<VolumeId> volume_ids;
   for (const proto::VolumeLayout& volume : catalog.volumes()) volume_ids.push_back(VolumeId{volume.volume_id()});
   context_.replica_host.set_volumes(pool_id_, std::move(volume_ids), VolumeId{catalog.next_volume_id()});
+  for (const GrantId grant_id : grant_ids_) {
+    const auto held = context_.ledger.get_grants().find(grant_id);
+    if (held != context_.ledger.get_grants().end()) reserve_seals(held->second);
+  }
   context_.catalog_changed.notify_all();
 }
 

@@ -39,7 +39,8 @@ class PoolMember {
  public:
   PoolMember(AgentContext& context, PoolId pool_id);
 
-  void add_grant(GrantId grant_id) { grant_ids_.insert(grant_id); }
+  // Also call it after a resize. Reserves the metadata space that the ledger has admitted.
+  void add_grant(const proto::Grant& grant);
   // Forgets the grants that the ledger has released. Returns whether any remains.
   bool prune_grants();
 
@@ -73,6 +74,9 @@ class PoolMember {
 
  private:
   void apply_catalog(const proto::PoolLayout& catalog);
+  // `sign` is -1 for a volume that is deleted or replaced.
+  void count_objects(const proto::VolumeLayout& volume, int sign);
+  void reserve_seals(const proto::Grant& grant) const;
   void adopt_catalog(proto::PoolLayout catalog);
   Task<> fetch_catalog_from(proto::ServerRef server);
   Task<> run_reports();
@@ -88,6 +92,7 @@ class PoolMember {
   ReportDelta report_delta_;
   std::string pool_name_;
   uint64_t catalog_revision_ = 0;
+  std::map<uint32_t, uint32_t> object_counts_;  // By shard_index, according to the catalog.
   VolumeId next_volume_id_{};
   Address manager_address_;  // Empty if unknown.
   std::string blocked_reason_;

@@ -4,6 +4,7 @@
 
 #include "base/quantity.h"
 #include "consensus/voter_maintainer.h"
+#include "market/bid.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::pool {
@@ -23,6 +24,21 @@ uint64_t compute_catalog_growth(const ReplicatedState& state, const proto::PoolC
     new_bytes += command.header().credentials(index).ByteSizeLong();
   }
   return new_bytes - std::min(new_bytes, old_bytes);
+}
+
+// Returns, for each server, the space for the seals of the objects that `command` adds to its grants.
+std::map<ServerId, uint64_t> compute_seal_growth(const ReplicatedState& state, const proto::PoolCommand& command) {
+  std::map<ServerId, uint64_t> byte_counts;
+  for (const proto::VolumeLayout& volume : command.volumes()) {
+    const proto::VolumeLayout* stored = state.find_volume(VolumeId{volume.volume_id()});
+    const auto stored_indices = stored != nullptr ? replication::list_volume_shards(*stored) : std::vector<uint32_t>();
+    for (const uint32_t index : replication::list_volume_shards(volume)) {
+      if (std::ranges::binary_search(stored_indices, index)) continue;
+      for (const proto::GrantRecord& record : state.get_shards().at(static_cast<int>(index)).grants())
+        byte_counts[get_server_id(record.server())] += 2 * market::kSealBytesPerObject;
+    }
+  }
+  return byte_counts;
 }
 
 using ServerRacks = std::map<ServerId, std::string>;
@@ -82,22 +98,24 @@ void review_evicted_servers(ManagerContext& context) {
 Status check_metadata_space(ManagerContext& context, const proto::PoolCommand& command,
                             absl::FunctionRef<void(ServerId)> handle_shortage) {
   const uint64_t added_bytes = compute_catalog_growth(context.state, command);
-  const auto make_error = [&](const std::string& server_name, uint64_t free_bytes) {
-    return absl::ResourceExhaustedError(
-        fmt::format("the change needs {} of metadata space on each server of pool {}, but {} has {} for it; delete "
-                    "volumes or pools, or add servers or larger disks",
-                    format_size(added_bytes), context.state.get_header().name(), server_name, format_size(free_bytes)));
+  const auto make_error = [&](const std::string& server_name, uint64_t needed_bytes, uint64_t free_bytes) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the change to pool {} needs {} of metadata space on {}, which has {} for it; delete "
+        "volumes or pools, or add servers or larger disks",
+        context.state.get_header().name(), format_size(needed_bytes), server_name, format_size(free_bytes)));
   };
   Status status;
   ServerRacks full_servers;
+  std::map<ServerId, uint64_t> seal_bytes = compute_seal_growth(context.state, command);
   for (const auto& [server_id, member] : context.observations.members) {
-    if (member.is_silent() || member.free_metadata_bytes >= added_bytes) continue;
-    status.Update(make_error(member.peer.server.name(), member.free_metadata_bytes));
+    const uint64_t needed_bytes = added_bytes + seal_bytes[server_id];
+    if (member.is_silent() || member.free_metadata_bytes >= needed_bytes) continue;
+    status.Update(make_error(member.peer.server.name(), needed_bytes, member.free_metadata_bytes));
     full_servers.emplace(server_id, member.peer.server.rack());
     handle_shortage(server_id);
   }
   if (const uint64_t free_bytes = context.group.get_free_bytes(); free_bytes < added_bytes) {
-    status.Update(make_error("a voter", free_bytes));
+    status.Update(make_error("a voter", added_bytes, free_bytes));
   }
   if (status.ok()) return status;
   for (const proto::ServerRef& voter : context.group.list_full_voters(added_bytes))

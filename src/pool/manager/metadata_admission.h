@@ -6,9 +6,10 @@
 
 namespace fedpool::pool {
 
-// Every voter and member stores the volumes and the credentials. Fails with kResourceExhausted if `command` adds more
-// to them than one of these servers has reported as free, and calls `handle_shortage` with each such member.
-// If the pool can do without those servers, it starts to leave them, and Observations::evicted_servers is not empty.
+// Every voter and member stores the volumes and the credentials, and a member reserves the seals of its shards. Fails
+// with kResourceExhausted if `command` adds more to them than one of these servers has reported as free, and calls
+// `handle_shortage` with each such member. If the pool can do without those servers, it starts to leave them, and
+// Observations::evicted_servers is not empty.
 Status check_metadata_space(ManagerContext& context, const proto::PoolCommand& command,
                             absl::FunctionRef<void(ServerId)> handle_shortage);
 

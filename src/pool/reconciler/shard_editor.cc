@@ -214,6 +214,8 @@ Demand& ShardEditor::add_demand(std::vector<Vacancy> vacancies, const RecordList
   has_demand_ = true;
   Demand& demand = context_.steps.demands.emplace_back();
   demand.shard.grant = context_.state.make_required_grant(get_index());
+  demand.shard.grant.set_object_count(context_.state.get_object_counts()[get_index()]);
+  demand.shard.grant.set_catalog_bytes(context_.state.get_catalog_bytes());
   demand.shard.replica_count = vacancies.size();
   demand.shard.allows_standby_per_rack = true;
   demand.vacancies = std::move(vacancies);

@@ -96,7 +96,7 @@ ResponseTask<proto::InspectPoolRequest> RecoveryService::handle_request(proto::I
 ResponseTask<proto::SaveRecoveryPlanRequest> RecoveryService::handle_request(proto::SaveRecoveryPlanRequest request) {
   std::vector<store::MetadataChange> changes = {{.key = kPlanKey}};
   if (request.has_plan()) changes.front().value = request.plan().SerializeAsString();
-  const store::MetadataUse use = request.has_plan() ? store::MetadataUse::kPlacement : store::MetadataUse::kEssential;
+  const store::MetadataUse use = request.has_plan() ? store::MetadataUse::kRepair : store::MetadataUse::kEssential;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata_for(use, std::move(changes)));
   co_return proto::SaveRecoveryPlanRequest::Response();
 }

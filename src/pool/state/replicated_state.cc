@@ -17,6 +17,9 @@ namespace {
 
 constexpr size_t kMaxVolumeChangeCount = 256;
 
+// A volume's key in the metadata map, and its entry in the catalog index.
+constexpr uint64_t kCatalogEntryBytes = 56;
+
 // Returns the first of the sorted `volumes` whose identifier is at least `volume_id`.
 auto find_volume_position(auto& volumes, uint32_t volume_id) {
   return std::partition_point(volumes.begin(), volumes.end(),
@@ -45,8 +48,8 @@ ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
       object_counts_(snapshot_.shards_size()),
       volume_change_base_(snapshot_.catalog_revision()) {
   for (proto::VolumeLayout& volume : *snapshot_.mutable_volumes()) {
-    add_allocation(volume, 1);
     replication::compact_volume(volume);
+    add_allocation(volume, 1);
   }
   std::ranges::for_each(*snapshot_.mutable_shards(), convert_stored_shard);
 }
@@ -111,8 +114,8 @@ void ReplicatedState::apply_volumes(const proto::PoolCommand& command) {
     FEDPOOL_CHECK(stored.volume_id() == 0 || stored.volume_id() == volume.volume_id(),
                   "the new volume_id={} is below volume_id={}", volume.volume_id(), stored.volume_id());
     add_allocation(stored, -1);
-    add_allocation(volume, 1);
     replication::compact_volume(stored = volume);
+    add_allocation(stored, 1);
     record_volume_change(volume.volume_id());
   }
 }
@@ -144,6 +147,7 @@ void ReplicatedState::append_events(const proto::PoolCommand& command) {
 }
 
 void ReplicatedState::add_allocation(const proto::VolumeLayout& volume, int sign) {
+  if (volume.volume_id() != 0) catalog_bytes_ += sign * (kCatalogEntryBytes + volume.ByteSizeLong());
   std::vector<uint64_t> volume_bytes(allocated_bytes_.size());
   add_allocated_bytes(volume, volume_bytes);
   for (size_t index = 0; index < volume_bytes.size(); ++index) {

@@ -43,6 +43,8 @@ class ReplicatedState {
   [[nodiscard]] const std::vector<uint64_t>& get_allocated_bytes() const { return allocated_bytes_; }
   // Returns, by shard_index, how many volumes have a stripe in the shard.
   [[nodiscard]] const std::vector<uint64_t>& get_object_counts() const { return object_counts_; }
+  // Returns the metadata space that the volumes take in a member's catalog.
+  [[nodiscard]] uint64_t get_catalog_bytes() const { return catalog_bytes_; }
   // Returns the capacity that a replica of the shard needs for those bytes and objects.
   [[nodiscard]] uint64_t get_min_grant_bytes(uint32_t shard_index) const;
   // Returns the grant, without an identifier, for one replica of the shard: as the plan requires it, or for another
@@ -60,12 +62,13 @@ class ReplicatedState {
   void apply_volumes(const proto::PoolCommand& command);
   void append_events(const proto::PoolCommand& command);
   void record_volume_change(uint32_t volume_id);
-  // `sign` is -1 for a volume that is deleted or replaced.
+  // `sign` is -1 for a volume that is deleted or replaced. Requires a compacted volume.
   void add_allocation(const proto::VolumeLayout& volume, int sign);
 
   proto::PoolSnapshot snapshot_;
   std::vector<uint64_t> allocated_bytes_;
   std::vector<uint64_t> object_counts_;
+  uint64_t catalog_bytes_ = 0;
   // Every change of a volume after volume_change_base_, with its revision, oldest first.
   std::deque<std::pair<uint64_t, VolumeId>> volume_changes_;
   uint64_t volume_change_base_ = 0;

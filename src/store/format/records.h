@@ -105,10 +105,6 @@ void encode_record(const MetadataRecord& record, Encoder& encoder);
 
 // Returns an upper bound of the encoded size, whatever the runs of a write or of a page will be.
 uint64_t get_max_encoded_bytes(const JournalRecord& record);
-// Returns an upper bound of the encoded size of a MetadataRecord with only this pair.
-constexpr uint64_t get_metadata_entry_bytes(std::string_view key, std::string_view value) {
-  return key.size() + value.size() + 16;
-}
 
 // Takes a record without its length prefix. Returns nullopt if it is malformed or refers to blocks outside their
 // region.

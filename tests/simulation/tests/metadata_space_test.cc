@@ -1,10 +1,7 @@
 // Clusters whose volumes, pools or seals need more than the metadata maps hold.
 
-#include <gtest/gtest-spi.h>
-
 #include "consensus/raft.pb.h"
 #include "pool/state.pb.h"
-#include "runtime/parallel.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -34,6 +31,19 @@ void fill_metadata(LoadedCluster& cluster, store::Store& store, uint64_t used_by
   }
 }
 
+// Leaves `free_bytes` for `use` on every server.
+void fill_all_servers(LoadedCluster& cluster, store::MetadataUse use, uint64_t free_bytes = 0) {
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    store::Store& store = server.get_instance()->get_store();
+    // A voter then compacts its log, which frees space.
+    for (int round = 0; round < 2; ++round) {
+      fill_metadata(cluster, store,
+                    store.get_metadata_used_bytes() + store.get_metadata_free_bytes(use) + 32 - free_bytes);
+      cluster.advance_time(1s);
+    }
+  }
+}
+
 // Grows each volume `step_count` times by one stripe per shard, and replaces a voter.
 void expect_voter_replacement(LoadedCluster& cluster, PoolId pool_id, int volume_count, int step_count) {
   const uint64_t step_bytes = cluster.get_pool_status(pool_id).shard_count() * 64 * kKiB;
@@ -55,17 +65,12 @@ TEST(MetadataSpace, RefusesVolumesThatDoNotFit) {
   const PoolId pool_id = cluster.create_pool(kSmallPool);
   cluster.create_pool({.name = "other", .capacity_bytes = 5 * kMiB, .iops = 10, .volume_bytes = 0});
   cluster.create_pool({.name = "empty", .capacity_bytes = kMiB, .iops = 10, .volume_bytes = 0});
-  // The indexes would otherwise be full first.
-  for (const SimulatedServer& server : cluster.get_servers()) {
-    store::Store& store = server.get_instance()->get_store();
-    fill_metadata(cluster, store, store.get_metadata_space_bytes() / 2 - 32 * kKiB);
-  }
   EXPECT_THAT(create_volumes(cluster, "other", 1024, kBlockBytes),
               has_error(StatusCode::kResourceExhausted, "of metadata space"));
   EXPECT_OK(cluster.write_block(pool_id, 0, make_block(1)));
   ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("other")));
   cluster.advance_time(40s);
-  EXPECT_OK(create_volumes(cluster, "empty", 50, kBlockBytes));
+  EXPECT_OK(create_volumes(cluster, "empty", 200, kBlockBytes));
 }
 
 TEST(IndexSpace, HoldsEveryAcceptedVolumeAndIsReturnedByADeletion) {
@@ -122,20 +127,6 @@ TEST(MetadataSpace, RepairsEveryAcceptedPool) {
 
 constexpr int kSealedVolumeCount = 100;
 
-// Reads all volumes of "db" at once, and returns the errors.
-std::vector<Status> read_sealed_volumes(LoadedCluster& cluster) {
-  SimulatedGateway& gateway = cluster.get_gateways().front();
-  std::vector<Status> errors;
-  const auto read_volume = [&](size_t index) -> Task<> {
-    // The earlier seals are stored by then, so that a member knows its free space.
-    co_await sleep_for(gateway.get_process(), index * 50ms);
-    const Result<Buffer> data = co_await gateway.read("db", make_volume_name(static_cast<int>(index)), 0, kMiB);
-    if (!data.ok()) errors.push_back(data.status());
-  };
-  cluster.run_task(run_in_parallel(gateway.get_process(), kSealedVolumeCount, kSealedVolumeCount, read_volume));
-  return errors;
-}
-
 void verify_sealed_volumes(LoadedCluster& cluster) {
   SimulatedGateway& gateway = cluster.get_gateways().front();
   for (int index = 0; index < kSealedVolumeCount; ++index) {
@@ -144,28 +135,51 @@ void verify_sealed_volumes(LoadedCluster& cluster) {
   }
 }
 
-// A grant reserves no space for its seals.
-TEST(KnownIssue, SealsThatDoNotFitFailReadsUntilTheMemberReturns) {
+TEST(MetadataSpace, SealsOfAllVolumesFitAFullMap) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1, .hardware = {.device_bytes = 128 * kMiB}});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = 100 * kMiB, .volume_bytes = 0});
-  ASSERT_OK(create_volumes(cluster, "db", 100, kMiB));
-  for (const SimulatedServer& server : cluster.get_servers()) {
-    store::Store& store = server.get_instance()->get_store();
-    fill_metadata(
-        cluster, store,
-        store.get_metadata_used_bytes() + store.get_metadata_free_bytes(store::MetadataUse::kPlacement) - 32 * kKiB);
-  }
-  uint64_t& refusal_count = test_hooks::get_coverage_counts().at("replication.seal_refused") = 0;
+  ASSERT_OK(create_volumes(cluster, "db", kSealedVolumeCount, kMiB));
+  fill_all_servers(cluster, store::MetadataUse::kOverflow);
   SimulatedServer& stopped = cluster.get_plain_member(pool_id);
   stopped.crash();
   cluster.advance_time(5s);
-  const std::vector<Status> errors = read_sealed_volumes(cluster);
-  EXPECT_THAT(errors.size(), testing::AllOf(testing::Gt(0), testing::Lt(kSealedVolumeCount)));
-  for (const Status& error : errors) EXPECT_THAT(error.ToString(), testing::HasSubstr("no space for the seal"));
-  EXPECT_GT(refusal_count, 0);
+  verify_sealed_volumes(cluster);
   stopped.start();
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
   verify_sealed_volumes(cluster);
+}
+
+TEST(MetadataSpace, SealsThatOutgrowTheirReservationStopWritesButNotReads) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .hardware = {.device_bytes = 16 * kMiB}});
+  const PoolId pool_id = cluster.create_pool(kSmallPool);
+  fill_all_servers(cluster, store::MetadataUse::kOverflow);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  SimulatedServer& absent = cluster.get_server(config.replicas(0).server().name());
+  const auto restart_gateway = [&] {
+    gateway.crash();
+    gateway.start();
+    cluster.advance_time(1s);
+  };
+  // Only the gateway misses the replica, so no repair ends the seals.
+  const PartitionId partition = cluster.get_network().partition({&gateway.get_process()}, {&absent.get_process()});
+  uint8_t value = 1;
+  for (; cluster.write_block(pool_id, 0, make_block(value)).ok(); ++value) {
+    ASSERT_LT(value, 200);
+    restart_gateway();
+    ASSERT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(value));
+  }
+  EXPECT_GT(value, 10);
+  const Result<Block> block = cluster.read_block(pool_id, 0);
+  ASSERT_OK(block);
+  EXPECT_THAT(*block, testing::AnyOf(make_block(value - 1), make_block(value)));
+  for (int count = 0; count < 100; ++count) {
+    restart_gateway();
+    ASSERT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), *block) << count;
+  }
+  cluster.get_network().heal(partition);
+  cluster.advance_time(5s);
+  EXPECT_OK(cluster.write_block(pool_id, 0, make_block(0)));
 }
 
 TEST(MetadataSpace, SealsLeaveRoomForOtherPoolsAndRepairs) {
@@ -177,13 +191,11 @@ TEST(MetadataSpace, SealsLeaveRoomForOtherPoolsAndRepairs) {
     store::Store& store = server.get_instance()->get_store();
     fill_metadata(cluster, store, store.get_metadata_space_bytes() * 2 / 3);
   }
-  uint64_t& refusal_count = test_hooks::get_coverage_counts().at("replication.seal_refused") = 0;
   SimulatedServer& stopped = cluster.get_plain_member(other_id);
   ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = stopped.get_rack()}, 5min)));
   stopped.crash();
   cluster.advance_time(5s);
-  read_sealed_volumes(cluster);
-  EXPECT_GT(refusal_count, 0);
+  verify_sealed_volumes(cluster);
   EXPECT_OK(cluster.write_block(other_id, 0, make_block(1)));
   const auto is_repaired = [&] { return cluster.is_pool_converged(pool_id) && cluster.is_pool_converged(other_id); };
   EXPECT_TRUE(cluster.wait_until(is_repaired, 7min, 1s));
@@ -281,7 +293,7 @@ TEST(MetadataSpace, DISABLED_WidestPoolReplacesAVoter) {
   expect_voter_replacement(cluster, pool_id, 1024, 4);
 }
 
-TEST(KnownIssue, ServerWithoutMetadataSpaceRejectsARepair) {
+TEST(MetadataSpace, RepairTakesTheSpaceOfTheStandby) {
   LoadedCluster cluster(kSmallCluster);
   const PoolId pool_id = cluster.create_pool(kSmallPool);
   for (SimulatedServer& server : cluster.get_servers()) {
@@ -292,7 +304,7 @@ TEST(KnownIssue, ServerWithoutMetadataSpaceRejectsARepair) {
   }
   cluster.get_plain_member(pool_id).crash();
   cluster.advance_time(2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1s)), "metadata");
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1s));
 }
 
 }  // namespace

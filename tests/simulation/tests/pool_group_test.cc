@@ -8,7 +8,7 @@ namespace {
 
 void limit_free_metadata(LoadedCluster& cluster, const SimulatedServer& server, uint64_t free_bytes) {
   store::Store& store = server.get_instance()->get_store();
-  while (store.get_metadata_free_bytes(store::MetadataUse::kPlacement) > free_bytes) {
+  while (store.get_metadata_free_bytes(store::MetadataUse::kRepair) > free_bytes) {
     const std::string key = fmt::format("filler/{}", store.get_metadata_used_bytes());
     ASSERT_OK(cluster.run_task(store.commit_metadata({{key, std::string(4 * kKiB, 'x')}})));
   }

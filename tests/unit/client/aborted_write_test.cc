@@ -50,7 +50,7 @@ class AbortedWrite : public ShardFixture {
 
   void fill_seal_space(size_t index) {
     store::Store& store = *servers[index].instance->store;
-    const std::string filler(store.get_metadata_free_bytes(store::MetadataUse::kPlacement), 'x');
+    const std::string filler(store.get_metadata_free_bytes(store::MetadataUse::kOverflow), 'x');
     ASSERT_OK(simulation.run_task(store.commit_metadata({{"filler", filler}})));
   }
 

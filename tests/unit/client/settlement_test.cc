@@ -403,7 +403,7 @@ TEST_F(SettlementTest, AbortedWritesOfAdjacentSealsStayWithinTheSealSpace) {
     return simulation.run_task(gateway.endpoint->call(config.replicas(0).server().address(), request, 1s)).status();
   };
   ASSERT_OK(seal_epochs(300));
-  const std::string filler(store.get_metadata_free_bytes(store::MetadataUse::kPlacement), 'x');
+  const std::string filler(store.get_metadata_free_bytes(store::MetadataUse::kOverflow), 'x');
   ASSERT_OK(simulation.run_task(store.commit_metadata({{"filler", filler}})));
   EXPECT_TRUE(absl::IsResourceExhausted(seal_epochs(301)));
 }

@@ -144,7 +144,7 @@ TEST(StoreTest, MetadataKeepsWhatItHasBorrowedFromTheIndex) {
   ASSERT_OK(harness.open());
   const std::string value(harness.store->get_metadata_space_bytes() - 20, 'a');
   ASSERT_GT(value.size(), harness.store->get_metadata_capacity_bytes());
-  EXPECT_THAT(harness.simulation.run_task(harness.store->commit_metadata_for(MetadataUse::kReplica, {{"key", value}})),
+  EXPECT_THAT(harness.simulation.run_task(harness.store->commit_metadata_for(MetadataUse::kOverflow, {{"key", value}})),
               has_error(StatusCode::kResourceExhausted, "metadata map is full"));
   ASSERT_OK(harness.commit({{"key", value}}));
   for (uint64_t index = 0; harness.write(make_zero_write({index << 16, (index << 16) + 1}, {index + 1, 1})).ok();)

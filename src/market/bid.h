@@ -19,8 +19,8 @@ inline constexpr double kUndoAllowance = 0.0025;
 
 // The ledger record, the config and the epoch record of a grant, and its part of the pool's log.
 inline constexpr uint64_t kMetadataBytesPerGrant = 1024;
-// One seal record with one aborted write.
-inline constexpr uint64_t kSealBytesPerObject = 224;
+// A volume's first seal record, or a further seal in it, with one aborted write.
+inline constexpr uint64_t kSealBytesPerObject = 144;
 
 enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kMetadata, kCapacity, kIops, kLatency, kStaleBid };
 

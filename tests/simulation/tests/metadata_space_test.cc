@@ -125,6 +125,13 @@ TEST(MetadataSpace, RepairsEveryAcceptedPool) {
   }
 }
 
+// While a member is absent, the next request then adds a seal.
+void restart_gateway(LoadedCluster& cluster) {
+  cluster.get_gateways().front().crash();
+  cluster.get_gateways().front().start();
+  cluster.advance_time(1s);
+}
+
 constexpr int kSealedVolumeCount = 100;
 
 void verify_sealed_volumes(LoadedCluster& cluster) {
@@ -156,17 +163,12 @@ TEST(MetadataSpace, SealsThatOutgrowTheirReservationStopWritesButNotReads) {
   const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
   SimulatedGateway& gateway = cluster.get_gateways().front();
   SimulatedServer& absent = cluster.get_server(config.replicas(0).server().name());
-  const auto restart_gateway = [&] {
-    gateway.crash();
-    gateway.start();
-    cluster.advance_time(1s);
-  };
   // Only the gateway misses the replica, so no repair ends the seals.
   const PartitionId partition = cluster.get_network().partition({&gateway.get_process()}, {&absent.get_process()});
   uint8_t value = 1;
   for (; cluster.write_block(pool_id, 0, make_block(value)).ok(); ++value) {
     ASSERT_LT(value, 200);
-    restart_gateway();
+    restart_gateway(cluster);
     ASSERT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(value));
   }
   EXPECT_GT(value, 10);
@@ -174,7 +176,7 @@ TEST(MetadataSpace, SealsThatOutgrowTheirReservationStopWritesButNotReads) {
   ASSERT_OK(block);
   EXPECT_THAT(*block, testing::AnyOf(make_block(value - 1), make_block(value)));
   for (int count = 0; count < 100; ++count) {
-    restart_gateway();
+    restart_gateway(cluster);
     ASSERT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), *block) << count;
   }
   cluster.get_network().heal(partition);
@@ -227,7 +229,11 @@ TEST(MetadataSpace, ReplicaWithoutSpaceForItsSealsMoves) {
   ASSERT_OK(cluster.run_task(cluster.get_admin().set_maintenance({.rack = server.get_rack()}, 5min)));
   server.crash();
   cluster.advance_time(5s);
-  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  // The peers store more seals than the grant reserves.
+  for (int count = 0; count < 100; ++count) {
+    restart_gateway(cluster);
+    ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  }
   // A fence that reaches every member would drop the seal.
   SimulatedProcess& gateway = cluster.get_gateways().front().get_process();
   gateway.pause();

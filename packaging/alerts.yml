@@ -40,10 +40,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Pool {{ $labels.pool }} missed its SLO in several windows of the last hour."}
       - alert: FedpoolServersDown
-        expr: max by (rack) (fedpool_rack_servers{state="down"}) > 0
+        expr: max by (rack) (sum without (state) (fedpool_rack_servers{state=~"down|unknown"})) > 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "Servers down in rack {{ $labels.rack }}: {{ $value }}."}
+        annotations: {summary: "Servers down or silent in rack {{ $labels.rack }}: {{ $value }}."}
       - alert: FedpoolDiskFaulty
         expr: max by (rack, state) (fedpool_rack_servers{state=~"slow|stalled|cloned"}) > 0
         for: 5m
@@ -55,7 +55,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Several running servers have the same name."}
       - alert: FedpoolNoRackHeadroom
-        expr: max(fedpool_largest_rack_loss_absorbable) == 0
+        expr: max(last_over_time(fedpool_largest_rack_loss_absorbable[5m])) == 0
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The fleet could not restore all copies after the loss of its largest rack."}

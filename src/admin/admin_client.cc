@@ -241,8 +241,8 @@ Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail 
   Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
   if (!pools.ok()) co_return pools.status();
   if (page != nullptr) page->select_elements(*pools, &proto::PoolRef::name);
-  std::vector<proto::PoolStatus> statuses =
-      co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.omits_lists = detail == PoolDetail::kSummary});
+  std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(
+      runtime_, endpoint_, *pools, {.requests_confirmation = true, .omits_lists = detail == PoolDetail::kSummary});
   co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
   co_return statuses;
 }

@@ -165,10 +165,13 @@ StateCounts count_pools_by_state(const std::vector<proto::PoolStatus>& pools) {
 
 RackLossAssessment assess_rack_loss(const ClusterStatus& status) {
   const proto::RackSummary fleet = sum_racks(status.racks);
-  if (fleet.advertised_capacity_bytes() == 0 || fleet.advertised_iops() == 0) return {"", {"running servers"}};
-  const RackLossAssessment by_capacity = assess_largest_rack(status, kCapacity);
-  const RackLossAssessment by_iops = assess_largest_rack(status, kIops);
-  return by_iops.shortfalls.size() > by_capacity.shortfalls.size() ? by_iops : by_capacity;
+  RackLossAssessment assessment{.shortfalls = {"running servers"}};
+  if (fleet.advertised_capacity_bytes() > 0 && fleet.advertised_iops() > 0) {
+    assessment = std::ranges::max(assess_largest_rack(status, kCapacity), assess_largest_rack(status, kIops), {},
+                                  [](const RackLossAssessment& candidate) { return candidate.shortfalls.size(); });
+  }
+  assessment.is_unknown = !assessment.shortfalls.empty() && fleet.unknown_count() > 0;
+  return assessment;
 }
 
 uint64_t compute_missing_bytes(const ClusterStatus& status) {

@@ -46,6 +46,8 @@ struct RackLossAssessment {
   std::string rack;
   // What the other racks lack to restore every copy after its loss. Empty if they can.
   std::vector<std::string> shortfalls;
+  // The shortfalls may be due to servers whose state is unknown.
+  bool is_unknown = false;
 };
 
 inline uint64_t get_device_iops(const proto::PoolTarget& target) {

@@ -197,8 +197,9 @@ Json make_json(const ClusterStatus& status) {
   Json document = make_rack_totals(sum_racks(status.racks));
   document["pool_counts"] = make_state_counts(count_pools_by_state(status.pools));
   const RackLossAssessment assessment = assess_rack_loss(status);
-  document["largest_rack_loss"] = {
-      {"rack", assessment.rack}, {"absorbable", assessment.shortfalls.empty()}, {"shortfalls", assessment.shortfalls}};
+  document["largest_rack_loss"] = {{"rack", assessment.rack},
+                                   {"absorbable", assessment.is_unknown ? Json() : Json(assessment.shortfalls.empty())},
+                                   {"shortfalls", assessment.shortfalls}};
   document["racks"] = make_array(status.racks, [](const proto::RackSummary& rack) {
     Json element = {{"name", rack.rack()}};
     element.update(make_rack_totals(rack));

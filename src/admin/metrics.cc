@@ -86,12 +86,16 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   metrics.add_sample("pool_target_copies", "Copies of the target.", labels, target.copies());
   if (!is_from_voter(pool)) return;
   metrics.add_sample("pool_unwritable_shards", "Shards that accept no writes.", labels, pool.unwritable_shard_count());
-  // Only a manager measures the remaining gauges. The counters of another voter may be older than those of the previous
-  // scrape, and Prometheus would take the decrease for a reset.
+  // The counters of another voter or of a deposed manager may be older than those of the previous scrape, and
+  // Prometheus would take the decrease for a reset.
+  if (pool.is_confirmed()) {
+    metrics.add_sample("pool_moves_total", "Completed replica moves.", labels, pool.counters().completed_move_count());
+    metrics.add_sample("pool_moved_bytes_total", "Data copied by replica moves.", labels,
+                       pool.counters().moved_bytes());
+    add_slo_metrics(metrics, labels, pool.slo());
+  }
+  // Only a manager measures the remaining gauges.
   if (pool.manager().empty()) return;
-  metrics.add_sample("pool_moves_total", "Completed replica moves.", labels, pool.counters().completed_move_count());
-  metrics.add_sample("pool_moved_bytes_total", "Data copied by replica moves.", labels, pool.counters().moved_bytes());
-  add_slo_metrics(metrics, labels, pool.slo());
   if (has_used_bytes(pool))
     metrics.add_sample("pool_used_bytes", "Stored tenant data, counted once.", labels, pool.used_bytes());
   metrics.add_sample("pool_delivered_iops", "Recent I/O units per second.", labels, pool.delivered_iops());
@@ -128,8 +132,11 @@ void add_server_metrics(MetricSet& metrics, const proto::ServerRecord& record, b
 
 std::string format_metrics(const ClusterStatus& status) {
   MetricSet metrics;
-  metrics.add_sample("largest_rack_loss_absorbable", "1 if all copies could be restored after losing the largest rack.",
-                     {}, assess_rack_loss(status).shortfalls.empty());
+  if (const RackLossAssessment assessment = assess_rack_loss(status); !assessment.is_unknown) {
+    metrics.add_sample("largest_rack_loss_absorbable",
+                       "1 if all copies could be restored after losing the largest rack.", {},
+                       assessment.shortfalls.empty());
+  }
   for (const proto::RackSummary& rack : status.racks) add_rack_metrics(metrics, rack);
   for (const proto::PoolStatus& pool : status.pools) add_pool_metrics(metrics, pool);
   return metrics.serialize_text();

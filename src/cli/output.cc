@@ -13,8 +13,9 @@ namespace {
 std::string color_state(const std::string& cell) {
   using enum fmt::terminal_color;
   static const std::map<std::string_view, fmt::terminal_color> kColors{
-      {"up", green},    {"healthy", green}, {"draining", yellow}, {"maintenance", yellow}, {"slow", yellow},
-      {"stalled", red}, {"cloned", red},    {"degraded", yellow}, {"down", red},           {"unavailable", red}};
+      {"up", green},    {"healthy", green},   {"draining", yellow}, {"maintenance", yellow},
+      {"slow", yellow}, {"stalled", red},     {"cloned", red},      {"degraded", yellow},
+      {"down", red},    {"unavailable", red}, {"unknown", yellow}};
   const auto color = kColors.find(cell);
   return color == kColors.end() ? cell : fmt::format(fmt::fg(color->second), "{}", cell);
 }

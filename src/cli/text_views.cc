@@ -100,6 +100,7 @@ std::string summarize_moves(const std::vector<proto::PoolStatus>& pools) {
 }
 
 std::string describe_rack_loss(const admin::RackLossAssessment& assessment) {
+  if (assessment.is_unknown) return "unknown";
   if (assessment.shortfalls.empty()) {
     return fmt::format("can absorb the loss of the largest rack ({})", assessment.rack);
   }
@@ -172,8 +173,7 @@ std::string format_text(const admin::ClusterStatus& status) {
   summary.add_row({"IOPS", fmt::format("{} of {} granted ({})", format_count(fleet.granted_iops()),
                                        format_count(admin::get_usable_iops(fleet)),
                                        format_percentage(fleet.granted_iops(), admin::get_usable_iops(fleet)))});
-  summary.add_row(
-      {"Headroom", fleet.unknown_count() > 0 ? "unknown" : describe_rack_loss(admin::assess_rack_loss(status))});
+  summary.add_row({"Headroom", describe_rack_loss(admin::assess_rack_loss(status))});
   summary.add_row({"Pools", format_state_counts(admin::count_pools_by_state(status.pools))});
   summary.add_row({"Moves", summarize_moves(status.pools)});
   if (status.pools.empty()) return summary.format_rows();

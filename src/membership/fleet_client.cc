@@ -86,7 +86,7 @@ class RackCollector {
     request.set_cluster_id(fleet_.cluster().cluster_id());
     request.set_rack(fleet_.racks(rack_index).summary().rack());
     request.set_is_current(is_current);
-    request.set_omits_records(omits_records_);
+    request.set_omits_records(omits_records_ && is_current);
     request.set_includes_maintenance(true);
     return request;
   }
@@ -131,13 +131,15 @@ class RackCollector {
       if (listing.ok() && count_servers(listing->summary()) > count_servers(longest.summary()))
         longest = *std::move(listing);
     });
-    for (ServerRecord& record : *longest.mutable_records()) record.set_liveness(ServerRecord::DOWN);
-    *longest.mutable_summary() = make_silent_summary(longest.summary());
     // This caller's timeout does not show that the servers are down, unless the gossip agrees.
     const proto::RackSummary& gossiped = fleet_.racks(rack_index).summary();
-    proto::RackSummary& summary = *longest.mutable_summary();
-    summary.set_unknown_count(std::min<uint64_t>(count_live_servers(gossiped) + gossiped.unknown_count(),
-                                                 summary.down_count() - summary.maintenance_down_count()));
+    const bool is_rack_down = count_live_servers(gossiped) + gossiped.unknown_count() == 0;
+    RecordPointers records;
+    for (ServerRecord& record : *longest.mutable_records()) {
+      if (!is_down(record)) record.set_liveness(is_rack_down ? ServerRecord::DOWN : ServerRecord::SUSPECT);
+      records.push_back(&record);
+    }
+    *longest.mutable_summary() = summarize_rack(gossiped.rack(), std::move(records));
     longest.clear_mirror_addresses();
     listings_[rack_index] = std::move(longest);
   }
@@ -219,6 +221,7 @@ std::string_view get_condition_name(proto::DiskCondition condition) {
 
 std::string_view get_state_name(const ServerRecord& record) {
   const proto::ServerOffer& offer = record.offer();
+  if (is_unknown(record)) return "unknown";
   if (!is_alive(record)) return record.maintenance_ms() > 0 ? "maintenance" : "down";
   if (offer.state() == proto::ServerOffer::DRAINING) return "draining";
   if (offer.state() == proto::ServerOffer::DRAINED) return "drained";

@@ -11,7 +11,8 @@ namespace fedpool::membership {
 
 // Returns "normal", "slow", "stalled" or "cloned".
 std::string_view get_condition_name(proto::DiskCondition condition);
-// Returns "up" or instead the abnormal condition of its disk, "draining", "drained", "maintenance" or "down".
+// Returns "up" or instead the abnormal condition of its disk, "draining", "drained", "maintenance", "unknown"
+// or "down".
 std::string_view get_state_name(const proto::ServerRecord& record);
 
 // Queries the fleet from any process. Every method needs one live server among the join addresses, and returns within

@@ -108,8 +108,7 @@ proto::RackSummary summarize_rack(const std::string& rack, RecordPointers record
     } else {
       summary.set_down_count(summary.down_count() + 1);
       summary.set_maintenance_down_count(summary.maintenance_down_count() + is_in_maintenance);
-      const bool is_unknown = record->liveness() == proto::ServerRecord::SUSPECT && !is_in_maintenance;
-      summary.set_unknown_count(summary.unknown_count() + is_unknown);
+      summary.set_unknown_count(summary.unknown_count() + is_unknown(*record));
     }
   }
   return summary;

@@ -20,6 +20,10 @@ inline bool is_up(const proto::ServerRecord& record) {
          record.offer().disk_condition() <= proto::DISK_CONDITION_SLOW;
 }
 inline bool is_down(const proto::ServerRecord& record) { return record.liveness() == proto::ServerRecord::DOWN; }
+// The server has not answered in time, no failure detector has declared it down, and it is not in maintenance.
+inline bool is_unknown(const proto::ServerRecord& record) {
+  return record.liveness() == proto::ServerRecord::SUSPECT && record.maintenance_ms() == 0;
+}
 
 bool is_valid_server(const proto::ServerRef& server);
 bool is_valid_record(const proto::ServerRecord& record);
@@ -34,7 +38,7 @@ bool may_be_successor(const proto::ServerRef& server, const proto::ServerRef& na
 // Omits each silent server that has a newer namesake in its rack or at its address, and sorts the others by name.
 RecordPointers select_newest_identities(RecordPointers records);
 
-// Omits a silent server whose name has a newer identity. A suspected server counts as down.
+// Omits a silent server whose name has a newer identity. down_count includes the suspected servers.
 proto::RackSummary summarize_rack(const std::string& rack, RecordPointers records);
 uint64_t count_live_servers(const proto::RackSummary& summary);
 uint64_t count_servers(const proto::RackSummary& summary);

@@ -12,7 +12,8 @@ namespace {
 // About half a millisecond.
 constexpr size_t kShardsPerScanStep = 48;
 constexpr Duration kScanStepDelay = 200us;
-constexpr Duration kConfirmationTimeout = 1s;
+// Lets a manager without a majority answer within the timeout of fetch_pool_status().
+constexpr Duration kConfirmationTimeout = 400ms;
 constexpr rpc::HedgeOptions kRelayOptions = {.delay = 50ms, .timeout = 1s};
 // Covers the first election after a cold start.
 constexpr Duration kRestartPeriod = 15s;

@@ -5,10 +5,10 @@
   counters fell. Prometheus takes that for a reset, and adds the whole value to `increase()`.
 - **Cause:** `/metrics` exported the committed state of whichever voter answered. All five counters and the histogram come
   from that state.
-- **Fix:** they are exported only from a manager, which has applied every earlier commit before it starts. A gap in a series
-  does not change `increase()`.
-- **Rejected:** a maximum kept in the gateway, which its restart would lose. Also a confirmation of the manager by its
-  voters, which costs a round of messages per pool and scrape.
-- **Left:** a replaced manager that has not yet stepped down could answer first; the test with a paused manager does not
-  provoke that. A group that is rebuilt from a minority continues from that minority's counters.
-- **Tests:** `PrometheusCounters`, `Metrics.OnlyAManagerProvidesCounters`.
+- **Fix:** they are exported only from a manager that a majority of its voters has confirmed after the request arrived. It
+  has applied every earlier commit. A gap in a series does not change `increase()`.
+- **First fix:** any manager's counters were exported, to save a round of messages per pool. A paused and deposed manager
+  answers a waiting request before it steps down, so they still decreased.
+- **Rejected:** a maximum kept in the gateway, which its restart would lose.
+- **Left:** a group that is rebuilt from a minority continues from that minority's counters.
+- **Tests:** `PrometheusCounters`, `Metrics.OnlyAConfirmedManagerProvidesCounters`.

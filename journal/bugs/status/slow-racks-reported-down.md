@@ -5,9 +5,12 @@
 **Cause.** A rack that missed the caller's 600 ms timeout, and a server that missed its rack's probe, counted as down.
 
 **Options.** A longer timeout only moves the threshold, and a listing must return within 2 s. So the counts have the state `unknown`: a server is
-down only once a failure detector has declared it so. While any server is unknown, the status does not estimate the headroom.
+down only once a failure detector has declared it so. A shortfall of the headroom is unknown while a server is.
 
-`server list` still shows such a server as `down`. Its states are a fixed interface, which promises values that are at most 2 s old, and a failure
-detector takes longer than that.
+The first fix changed only the counts, so `server list` called a server `down` that `cluster status` counted as `unknown`, and only the text of the
+status called the headroom unknown. Now a silent rack's records get their liveness first, and every count and state name derives from them.
 
-**Test.** `FleetClientTest.SilentServersAreUnknownUntilTheGossipDeclaresThemDown`.
+**Cost.** A killed server is `unknown` for some seconds before it is `down`. It is never listed as `up`. Treating a refused connection as proof
+would shorten that, but needs a connection to each silent server, and a firewall can refuse too.
+
+**Tests.** `FleetClientTest.SilentServersAreUnknownUntilTheGossipDeclaresThemDown`, `RackThatOnlyTheCallerCannotReachIsUnknownExceptForItsDeadServer`.

@@ -21,9 +21,10 @@ const clampValue = (value, minimum, maximum) => Math.min(maximum, Math.max(minim
 // Returns a function from a server to its color.
 function createColorScale(getMetric) {
   const style = getComputedStyle(document.documentElement);
-  const [low, high, draining, drained, down, impaired] =
-    ["heat-low", "heat-high", "draining", "drained", "down", "impaired"].map((name) => style.getPropertyValue(`--${name}`));
-  const stateColors = { draining, drained, down, maintenance: drained };
+  const [low, high, draining, drained, unknown, down, impaired] =
+    ["heat-low", "heat-high", "draining", "drained", "unknown", "down", "impaired"]
+      .map((name) => style.getPropertyValue(`--${name}`));
+  const stateColors = { draining, drained, unknown, down, maintenance: drained };
   const steps = Array.from({ length: COLOR_STEP_COUNT + 1 },
     (_, step) => `color-mix(in srgb, ${high} ${formatPercentage(step / COLOR_STEP_COUNT)}, ${low})`);
   return (server) => server.state === "up"

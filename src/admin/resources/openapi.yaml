@@ -461,7 +461,10 @@ components:
       properties:
         name: {type: string}
         rack: {type: string}
-        state: {type: string, enum: [up, slow, stalled, cloned, draining, drained, maintenance, down]}
+        state:
+          type: string
+          enum: [up, slow, stalled, cloned, draining, drained, maintenance, unknown, down]
+          description: A silent server is unknown until a failure detector declares it down.
         disk: {type: string, enum: [normal, slow, stalled, cloned]}
         has_host_record: {type: boolean, description: "If false, a reboot of this server hides an old disk."}
         maintenance_ms: {type: integer, description: "The rest of the maintenance window, or 0."}
@@ -575,7 +578,7 @@ components:
       required: [rack, absorbable, shortfalls]
       properties:
         rack: {type: string}
-        absorbable: {type: boolean}
+        absorbable: {type: boolean, nullable: true, description: "Null if servers of unknown state may cause the shortfalls."}
         shortfalls: {$ref: "#/components/schemas/Strings"}
     Cluster:
       type: object

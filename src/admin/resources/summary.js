@@ -25,10 +25,12 @@ function createResourceCard(title, granted, usable, formatAmount) {
 }
 
 function createHeadroomCard({ rack, absorbable, shortfalls }) {
+  const title = "Headroom for a rack loss";
+  if (absorbable === null) return createCard(title, "?", "", createElement("small", "", "Some servers do not answer."));
   const details = absorbable
     ? `The other racks have room for all copies in ${rack}.`
     : `Without ${rack}, the fleet is short of ${shortfalls.join(" and ")}.`;
-  return createCard("Headroom for a rack loss", absorbable ? "Sufficient" : "Insufficient",
+  return createCard(title, absorbable ? "Sufficient" : "Insufficient",
     absorbable ? "healthy" : "degraded", createElement("small", "", details));
 }
 

@@ -37,17 +37,30 @@ TEST(PoolJson, UnknownValuesAreNull) {
   EXPECT_THAT(list_null_keys(pool), IsEmpty());
 }
 
-TEST(Metrics, OnlyAManagerProvidesCounters) {
+TEST(Metrics, OnlyAConfirmedManagerProvidesCounters) {
   proto::PoolStatus pool;
   pool.mutable_counters()->set_completed_move_count(3);
   pool.mutable_slo()->set_read_count(5);
-  const std::string voter_text = format_metrics(ClusterStatus{.pools = {pool}});
-  EXPECT_THAT(voter_text, HasSubstr("fedpool_pool_unwritable_shards{"));
-  EXPECT_THAT(voter_text, Not(testing::ContainsRegex("# TYPE [a-z_]+ (counter|histogram)")));
-  pool.set_manager("server-1");
+  for (const char* manager_name : {"", "server-1"}) {
+    pool.set_manager(manager_name);
+    const std::string text = format_metrics(ClusterStatus{.pools = {pool}});
+    EXPECT_THAT(text, HasSubstr("fedpool_pool_unwritable_shards{"));
+    EXPECT_THAT(text, Not(testing::ContainsRegex("# TYPE [a-z_]+ (counter|histogram)")));
+  }
+  pool.set_is_confirmed(true);
   const std::string manager_text = format_metrics(ClusterStatus{.pools = {pool}});
   EXPECT_THAT(manager_text, HasSubstr("fedpool_pool_moves_total{pool=\"\"} 3"));
   EXPECT_THAT(manager_text, HasSubstr("fedpool_pool_requests_total{pool=\"\",type=\"read\"} 5"));
+}
+
+TEST(ClusterJson, HeadroomIsUnknownIfSilentServersMayProvideIt) {
+  ClusterStatus status;
+  status.racks.emplace_back().set_down_count(1);
+  EXPECT_EQ(make_json(status)["largest_rack_loss"]["absorbable"], false);
+  EXPECT_THAT(format_metrics(status), HasSubstr("fedpool_largest_rack_loss_absorbable 0"));
+  status.racks[0].set_unknown_count(1);
+  EXPECT_TRUE(make_json(status)["largest_rack_loss"]["absorbable"].is_null());
+  EXPECT_THAT(format_metrics(status), Not(HasSubstr("absorbable")));
 }
 
 TEST(ClusterJson, SumsTheUsedBytesOfTheRacks) {

@@ -47,7 +47,7 @@ TEST_F(FleetClientTest, ListsServersAndRackThatJustWentSilent) {
   for (GossipServer* server : list_rack(0)) server->process.pause();
   servers[1].process.pause();
   servers[2].power_off();
-  EXPECT_EQ(count_states(), (StateCounts{{"up", 38}, {"down", 10}}));
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 38}, {"unknown", 10}}));
   EXPECT_EQ(list_servers()["server-6"].offer().granted_iops(), servers[6].options.offer.granted_iops());
   const auto racks = simulation.run_task(client.list_racks(), 2s).value();
   ASSERT_EQ(racks.size(), 6);
@@ -63,10 +63,21 @@ TEST_F(FleetClientTest, SilentServersAreUnknownUntilTheGossipDeclaresThemDown) {
   EXPECT_EQ(racks[0].unknown_count(), 8);
   EXPECT_EQ(racks[1].unknown_count(), 1);
 
-  simulation.advance_time(1min);
+  simulation.advance_time(10s);
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 39}, {"down", 9}}));
   racks = simulation.run_task(client.list_racks(), 2s).value();
   EXPECT_EQ(std::pair(racks[0].down_count(), racks[0].unknown_count()), std::pair(8U, 0U));
   EXPECT_EQ(std::pair(racks[1].down_count(), racks[1].unknown_count()), std::pair(1U, 0U));
+}
+
+TEST_F(FleetClientTest, RackThatOnlyTheCallerCannotReachIsUnknownExceptForItsDeadServer) {
+  start_fleet(48, 6);
+  list_rack(0).back()->power_off();
+  simulation.advance_time(1min);
+  for (GossipServer* server : list_rack(0)) simulation.get_network().partition({&client_process}, {&server->process});
+  simulation.advance_time(1min);
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 40}, {"unknown", 7}, {"down", 1}}));
+  EXPECT_EQ(simulation.run_task(client.list_racks(), 2s).value()[0].unknown_count(), 7);
 }
 
 TEST_F(FleetClientTest, NewestIdentityOfNameWins) {
@@ -140,6 +151,8 @@ TEST_F(FleetClientTest, RackLargerThanItsSampleIsLocatedListedAndRemoved) {
     server->power_off();
     server_ids.push_back(server->get_id());
   }
+  EXPECT_EQ(count_states(), (StateCounts{{"up", 88}, {"unknown", 90}}));
+  simulation.advance_time(20s);
   EXPECT_EQ(count_states(), (StateCounts{{"up", 88}, {"down", 90}}));
   ASSERT_OK(simulation.run_task(client.remove_servers(server_ids)));
   simulation.advance_time(2s);

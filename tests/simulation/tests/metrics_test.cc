@@ -62,20 +62,18 @@ TEST_F(PrometheusCounters, DoNotDecreaseWhenOnlyAReplacedManagerAnswers) {
   scrape_for(20s);
 }
 
-// The request waits in the socket of the deposed manager, which answers before it has noticed the loss of its majority.
-TEST_F(PrometheusCounters, DoNotDecreaseWhenAReplacedManagerResumesDuringAScrape) {
+// The clock of a suspended host stops, so its manager answers before it steps down.
+TEST_F(PrometheusCounters, DoNotDecreaseWhenADeposedManagerAnswersAfterASuspension) {
   scrape_for(20s);
   const double initial_count = get_read_count();
   voters_[0]->pause();
+  voters_[0]->get_process().set_clock_rate(1e-3);
   scrape_for(60s);
   ASSERT_GT(get_read_count(), initial_count);
   cluster_.get_tenant(pool_id_).stop_traffic();
-  SimulatedServer* successor = cluster_.find_manager(pool_id_);
-  cluster_.get_network().partition({&voters_[0]->get_process()},
-                                   {&voters_[1]->get_process(), &voters_[2]->get_process()});
-  successor->pause();
-  Timer resumption(cluster_.get_simulation(), [&] { voters_[0]->resume(); });
-  resumption.start_after(1s);
+  cluster_.get_network().isolate({&voters_[1]->get_process(), &voters_[2]->get_process()});
+  voters_[0]->get_process().set_clock_rate(0.25);
+  voters_[0]->resume();
   scrape_for(20s);
 }
 

@@ -83,7 +83,7 @@ class BlockRepair {
   }
 
   [[nodiscard]] const CommitState& get_commit_state() const {
-    return member_.get_volume_state(volume_id_).commit_state;
+    return member_.get_volume_state(volume_id_)->commit_state;
   }
 
   // No other replica has the corrupt version. If one still has a lower version after a convergence, the write never

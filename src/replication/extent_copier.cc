@@ -145,7 +145,7 @@ Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::
   if (!member_.has_config(sources_.quorum->get_config().number()) || member_.is_deleted(object_id_.volume_id)) {
     co_return absl::AbortedError("the config or the volume changed");
   }
-  const CommitState& commit_state = member_.get_volume_state(object_id_.volume_id).commit_state;
+  const CommitState& commit_state = member_.get_volume_state(object_id_.volume_id)->commit_state;
   std::vector<store::BlockWrite> writes;
   for (const MergedExtent& expected : batch) {
     for (uint64_t block = expected.blocks.begin; block < expected.blocks.end; block = writes.back().blocks.end) {

@@ -20,7 +20,7 @@ Task<std::vector<CorruptRange>> list_void_ranges(Member& member) {
   for (const VolumeId volume_id : member.list_volumes_with_void_versions()) {
     const Result<ExtentList> tail = co_await read_tail(member, volume_id, 0);
     for (const Extent& extent : tail.value_or(ExtentList())) {
-      if (!member.get_volume_state(volume_id).commit_state.is_void(extent.version)) continue;
+      if (!member.get_volume_state(volume_id)->commit_state.is_void(extent.version)) continue;
       ranges.push_back({volume_id, extent.blocks.intersect({0, extent.blocks.begin + kMaxListedExtents})});
       if (ranges.size() == kMaxCheckedExtentCount) co_return ranges;
     }
@@ -43,7 +43,7 @@ class HiddenBlockCheck {
     const std::vector<CorruptRange> void_ranges = co_await list_void_ranges(member_);
     if (void_ranges.empty()) co_return std::nullopt;
     for (const CorruptRange& range : void_ranges) {
-      commit_states_.try_emplace(range.volume_id, member_.get_volume_state(range.volume_id).commit_state);
+      commit_states_.try_emplace(range.volume_id, member_.get_volume_state(range.volume_id)->commit_state);
     }
     co_await contact_peers();
     if (!quorum_->is_read_quorum(MemberSet(serving_peers_).set(own_index_), current_)) co_return std::nullopt;

@@ -26,7 +26,7 @@ void compute_digests(Member& member, ReplicaStatus& status) {
       const uint64_t digest = member.get_context().store.get_summary(member.get_object_id(volume_id)).digest;
       status.block_digest += XXH3_64bits_withSeed(&digest, sizeof(digest), to_number(volume_id));
     }
-    const CommitState& commit_state = member.get_volume_state(volume_id).commit_state;
+    const CommitState& commit_state = member.get_volume_state(volume_id)->commit_state;
     if (commit_state.get_seals().empty() && commit_state.get_incomplete_through() == Version{}) continue;
     // Equal aborted writes may have replaced different versions.
     if (member.get_view(volume_id).has_skipped_write()) status.seal_digest += to_number(member.get_grant_id());
@@ -147,11 +147,11 @@ void Member::refuse_epochs_through(uint64_t epoch) {
   min_epoch_ = std::max(min_epoch_, epoch);
   if (is_active()) remember_epoch(epoch);
   for (auto& [volume_id, state] : volumes_) {
-    if (state.epoch >= epoch) continue;
-    state.epoch = epoch;
-    state.owner_id = 0;
-    state.owner_link = nullptr;
-    state.earlier_write_count = write_count_;
+    if (state->epoch >= epoch) continue;
+    state->epoch = epoch;
+    state->owner_id = 0;
+    state->owner_link = nullptr;
+    state->earlier_write_count = write_count_;
   }
   released_.notify_all();
 }
@@ -207,7 +207,7 @@ void Member::set_unreadable_range(std::optional<CorruptRange> range) {
 std::vector<VolumeId> Member::list_volumes_with_void_versions() const {
   std::vector<VolumeId> volume_ids;
   for (const auto& [volume_id, state] : volumes_) {
-    if (!std::ranges::includes(state.empty_seals, state.commit_state.get_seals()) && !is_deleted(volume_id)) {
+    if (!std::ranges::includes(state->empty_seals, state->commit_state.get_seals()) && !is_deleted(volume_id)) {
       volume_ids.push_back(volume_id);
     }
   }
@@ -226,11 +226,12 @@ std::string Member::get_seal_key(std::optional<VolumeId> volume_id) const {
                      volume_id ? std::to_string(to_number(*volume_id)) : "");
 }
 
-VolumeState& Member::get_volume_state(VolumeId volume_id) {
+const VolumeStatePtr& Member::get_volume_state(VolumeId volume_id) {
   const auto [entry, is_new] = volumes_.try_emplace(volume_id);
   if (is_new) {
-    entry->second.epoch = min_epoch_;
-    CommitState& commit_state = entry->second.commit_state;
+    entry->second = std::make_shared<VolumeState>();
+    entry->second->epoch = min_epoch_;
+    CommitState& commit_state = entry->second->commit_state;
     commit_state.advance_watermark(context_.store.get_watermark(get_object_id(volume_id)));
     proto::CommitState stored;
     if (stored.ParseFromString(context_.metadata.get_metadata(get_seal_key(volume_id)).value_or(""))) {
@@ -251,8 +252,11 @@ std::set<VolumeId> Member::list_stored_volumes() const {
 }
 
 void Member::set_volumes(std::shared_ptr<const VolumeSet> volumes) {
-  if (volumes->count_deleted() != volume_set_->count_deleted()) wake_waiters();
-  volume_set_ = std::move(volumes);
+  const size_t previous_deleted_count = std::exchange(volume_set_, std::move(volumes))->count_deleted();
+  if (volume_set_->count_deleted() == previous_deleted_count) return;
+  // This also drops the states that late requests have created since the previous deletion.
+  std::erase_if(volumes_, [&](const auto& entry) { return is_deleted(entry.first); });
+  wake_waiters();
 }
 
 bool Member::is_deleted(VolumeId volume_id) const { return volume_set_->is_deleted(volume_id); }
@@ -268,8 +272,8 @@ Task<Result<ExtentList>> Member::read_stored_extents(VolumeId volume_id, BlockRa
 }
 
 VolumeView Member::get_view(VolumeId volume_id, Version first_skipped) {
-  return {context_.store, context_.sync_steps, get_volume_state(volume_id).commit_state, get_object_id(volume_id),
-          first_skipped};
+  const VolumeStatePtr& state = get_volume_state(volume_id);
+  return {context_.store, context_.sync_steps, {state, &state->commit_state}, get_object_id(volume_id), first_skipped};
 }
 
 Task<Result<ExtentList>> Member::read_extents(VolumeId volume_id, BlockRange blocks, VersionRange versions,
@@ -287,25 +291,25 @@ Task<Status> Member::write_blocks(store::BlockWrite write, bool has_reservation)
   RunningWrite running{.number = ++write_count_};
   running_writes_.push_back(running);
   const VolumeId volume_id = write.object_id.volume_id;
-  VolumeState& state = get_volume_state(volume_id);
-  write.watermark = state.commit_state.get_watermark();
+  const VolumeStatePtr state = get_volume_state(volume_id);
+  write.watermark = state->commit_state.get_watermark();
   write.is_only_copy = quorum_ && (quorum_->get_replicas().count() == 1 || quorum_->get_next_replicas().count() == 1);
   const absl::Cleanup notify_completion = [this] { write_completed_.notify_all(); };
-  if (write.blocks.end > state.recorded_block_count && context_.record_layout) {
+  if (write.blocks.end > state->recorded_block_count && context_.record_layout) {
     const Result<uint64_t> block_count = co_await context_.record_layout(get_config(), volume_id, write.blocks.end);
     FEDPOOL_CO_RETURN_IF_ERROR(block_count.status());
-    state.recorded_block_count = *block_count;
+    state->recorded_block_count = *block_count;
   }
   market::SpaceBudget::Reservation reservation;
   if (!has_reservation) FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.space.reserve_space(write, reservation));
   const Version version = write.version;
   Status status = co_await context_.store.write_blocks(std::move(write));
   // The watermark may have passed the write meanwhile, and no later one need follow.
-  const VersionRange committed = store::get_committed_versions(state.commit_state.get_watermark());
+  const VersionRange committed = store::get_committed_versions(state->commit_state.get_watermark());
   if (committed.contains(version)) context_.store.release_versions(get_object_id(volume_id), committed);
-  if (state.commit_state.is_void(version)) {
-    state.empty_seals.clear();
-    ++state.void_write_count;
+  if (state->commit_state.is_void(version)) {
+    state->empty_seals.clear();
+    ++state->void_write_count;
     void_versions_added_.notify_all();
   }
   if (is_deleted(volume_id)) wake_waiters();  // The blocks must be reclaimed.
@@ -339,7 +343,7 @@ Task<> Member::wait_for_writes() {
 
 Task<Status> Member::persist_seals(VolumeId volume_id) {
   void_versions_added_.notify_all();
-  const CommitState& commit_state = get_volume_state(volume_id).commit_state;
+  const CommitState& commit_state = get_volume_state(volume_id)->commit_state;
   proto::CommitState message = commit_state.to_message();
   message.clear_watermark();
   for (std::string* version :
@@ -367,11 +371,14 @@ bool Member::has_seal_space() const {
 }
 
 Task<> Member::delete_volume(VolumeId volume_id) {
-  CommitState& commit_state = get_volume_state(volume_id).commit_state;
-  commit_state = {};
-  commit_state.drop_seals(kMaxVersion);
+  const VolumeStatePtr state = get_volume_state(volume_id);
+  state->commit_state = {};
+  state->commit_state.drop_seals(kMaxVersion);
   Status status = co_await context_.store.discard_blocks(get_object_id(volume_id), kMaxVersion);
+  // Another deletion may have dropped `state` meanwhile, and a new one would have the stored seals.
+  volumes_[volume_id] = state;
   status.Update(co_await persist_seals(volume_id));
+  volumes_.erase(volume_id);
   if (!status.ok()) log_warning("cannot delete volume_id={}: {}", to_number(volume_id), get_message(status));
 }
 

@@ -62,6 +62,8 @@ struct VolumeState {
   uint64_t released_epoch = 0;  // The member has released the reversible writes of the lower epochs.
 };
 
+using VolumeStatePtr = std::shared_ptr<VolumeState>;
+
 // The state of one replica or standby, and its only path for changing the store.
 class Member {
  public:
@@ -157,8 +159,8 @@ class Member {
   // Takes precedence over that range, until the next call.
   void set_unreadable_range(std::optional<CorruptRange> range);
 
-  // The reference stays valid as long as the member.
-  VolumeState& get_volume_state(VolumeId volume_id);
+  // The member drops the state of a deleted volume, so copy the pointer to use it after a suspension point.
+  const VolumeStatePtr& get_volume_state(VolumeId volume_id);
   // Returns the volumes with stored blocks or seals, deleted ones included.
   [[nodiscard]] std::set<VolumeId> list_stored_volumes() const;
   // Of the volumes that were used since the start, those with a seal that read_tail() has not found empty.
@@ -252,7 +254,7 @@ class Member {
   uint64_t required_converged_number_ = 0;
   ReplicaStatus status_;
   std::optional<CorruptRange> unreadable_range_;
-  std::map<VolumeId, VolumeState> volumes_;
+  std::map<VolumeId, VolumeStatePtr> volumes_;
   std::shared_ptr<const VolumeSet> volume_set_ = std::make_shared<VolumeSet>();
   SuspectBlocks suspect_blocks_{context_.metadata, grant_id_};
   uint64_t write_count_ = 0;

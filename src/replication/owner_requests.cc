@@ -27,7 +27,7 @@ ReplyStatus check_epoch(Member& member, VolumeId volume_id, uint64_t epoch) {
   if (get_config_number(epoch) < member.get_config_number()) return ReplyStatus::kSuperseded;
   if (!member.has_config(get_config_number(epoch)) || !can_serve_epoch(member, epoch)) return ReplyStatus::kUnavailable;
   if (member.is_deleted(volume_id)) return ReplyStatus::kVolumeDeleted;
-  return epoch < member.get_volume_state(volume_id).epoch ? ReplyStatus::kSuperseded : ReplyStatus::kOk;
+  return epoch < member.get_volume_state(volume_id)->epoch ? ReplyStatus::kSuperseded : ReplyStatus::kOk;
 }
 
 ReplyStatus check_epoch(Member& member, const RequestHeader& header) {
@@ -39,7 +39,7 @@ ReplyStatus check_resumptions(Member& member, const RequestHeader& header) {
   const uint64_t epoch = header.version.epoch;
   const bool needs_fence = (header.flags & RequestHeader::kNeedsFence) != 0;
   if (!needs_fence && get_generation_start(epoch) == get_base_epoch(get_config_number(epoch))) return ReplyStatus::kOk;
-  VolumeState& state = member.get_volume_state(header.volume_id);
+  VolumeState& state = *member.get_volume_state(header.volume_id);
   const std::pair fence(epoch, header.owner_id);
   if (fence == state.requested_fence) state.followed_fence = fence;
   if (fence == state.followed_fence) return ReplyStatus::kOk;
@@ -76,7 +76,7 @@ void release_settled_writes(Member& member, VolumeId volume_id, Version watermar
   Version after;
   for (const VersionedRange write : view.list_uncommitted_writes()) {
     if (write.version > watermark) break;
-    if (!view.commit_state.aborts_any_block(write) && !view.commit_state.may_be_deferred(write.version)) continue;
+    if (!view.commit_state->aborts_any_block(write) && !view.commit_state->may_be_deferred(write.version)) continue;
     view.store.release_versions(view.object_id, {after, {write.version.epoch, write.version.sequence - 1}});
     after = write.version;
   }
@@ -186,7 +186,7 @@ bool can_grant_epoch(Member& member, const proto::FenceRequest& request) {
   const VolumeId volume_id{request.volume_id()};
   if (check_epoch(member, volume_id, request.epoch()) != ReplyStatus::kOk) return false;
   if (member.is_unverified() && !MemberSet(request.read_only_members())[member.get_index()]) return false;
-  const VolumeState& state = member.get_volume_state(volume_id);
+  const VolumeState& state = *member.get_volume_state(volume_id);
   return request.epoch() > state.epoch || request.owner_id() == state.owner_id;
 }
 
@@ -223,7 +223,7 @@ Task<bool> wait_for_handover(Member& member, const VolumeState& state, const pro
 }
 
 void serve_release(Member& member, const RequestHeader& header) {
-  VolumeState& state = member.get_volume_state(header.volume_id);
+  VolumeState& state = *member.get_volume_state(header.volume_id);
   state.commit_state.advance_watermark(header.watermark);
   member.get_context().store.release_versions(member.get_object_id(header.volume_id),
                                               store::get_committed_versions(header.watermark));
@@ -240,7 +240,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   if (header.type == FrameType::kRelease) co_return serve_release(*member, header);
   if (FEDPOOL_PLANTED_BUG("unowned_read") && header.type != FrameType::kWrite &&
       !member->is_deleted(header.volume_id)) {
-    const VolumeState& state = member->get_volume_state(header.volume_id);
+    const VolumeState& state = *member->get_volume_state(header.volume_id);
     if (header.version.epoch < state.epoch) {
       std::tie(request.header.version.epoch, request.header.owner_id) = std::tie(state.epoch, state.owner_id);
     }
@@ -250,12 +250,12 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   if (status == ReplyStatus::kOk) status = check_resumptions(*member, header);
   // Only a fence shows that the gateway knows the member to be unverified.
   if (status == ReplyStatus::kOk && member->is_unverified() &&
-      member->get_volume_state(header.volume_id).epoch != header.version.epoch) {
+      member->get_volume_state(header.volume_id)->epoch != header.version.epoch) {
     status = ReplyStatus::kUnavailable;
   }
   if (status == ReplyStatus::kOk) {
     // Only the gateway that won the epoch sends I/O, so a member that missed its fence follows it.
-    VolumeState& state = member->get_volume_state(header.volume_id);
+    VolumeState& state = *member->get_volume_state(header.volume_id);
     set_owner(*member, state, header.version.epoch, header.owner_id, link);
     apply_watermark(*member, state, header);
     // A running write of an earlier owner will still count toward that owner's quorum, so this owner must see it.
@@ -295,38 +295,38 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   member.apply_config(request.config());
   const VolumeId volume_id{request.volume_id()};
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
-  VolumeState& state = member.get_volume_state(volume_id);
+  const VolumeStatePtr state = member.get_volume_state(volume_id);
   member.merge_resumptions(request.resumptions());
   if (member.get_config_number() == request.config().number()) {
-    state.requested_fence = {request.epoch(), request.owner_id()};
+    state->requested_fence = {request.epoch(), request.owner_id()};
   }
   proto::FenceRequest::Response response;
   if (is_read_only_epoch(request.epoch()) && request.read_only_members() == 0) {
     if (attach_newer_config(member, request.config(), response)) co_return response;
-    const bool may_skip = member.is_active() && may_advise_next_generation(member, state, request.epoch());
-    if (!may_skip && request.epoch() > state.epoch) co_return make_inactive_error(member.get_grant_id());
-    response.set_epoch(may_skip ? get_next_generation(request.epoch()) : state.epoch);
+    const bool may_skip = member.is_active() && may_advise_next_generation(member, *state, request.epoch());
+    if (!may_skip && request.epoch() > state->epoch) co_return make_inactive_error(member.get_grant_id());
+    response.set_epoch(may_skip ? get_next_generation(request.epoch()) : state->epoch);
     co_return response;
   }
-  bool is_granted = co_await wait_for_handover(member, state, request);
+  bool is_granted = co_await wait_for_handover(member, *state, request);
   if (is_granted) {
-    set_owner(member, state, request.epoch(), request.owner_id(), link);
-    state.owner_gateway_id = request.gateway_id();
+    set_owner(member, *state, request.epoch(), request.owner_id(), link);
+    state->owner_gateway_id = request.gateway_id();
     if (!FEDPOOL_PLANTED_BUG("fence_ignores_running_writes")) co_await member.wait_for_writes();
     co_await member.get_epoch_record().cover_epoch(request.epoch());
     is_granted = can_grant_epoch(member, request);
   }
   if (attach_newer_config(member, request.config(), response)) co_return response;
   if (!can_serve_epoch(member, request.epoch())) co_return make_inactive_error(member.get_grant_id());
-  response.set_epoch(state.epoch);
+  response.set_epoch(state->epoch);
   response.set_is_granted(is_granted);
-  if (has_other_owner(state, request.owner_id())) response.set_owner_gateway_id(state.owner_gateway_id);
+  if (has_other_owner(*state, request.owner_id())) response.set_owner_gateway_id(state->owner_gateway_id);
   attach_resumptions(response, member.get_resumptions());
   if (!is_granted) co_return response;
-  state.commit_state.merge(request.commit_state());
+  state->commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
   response.set_resumption_token(member.get_resumption_token());
-  *response.mutable_commit_state() = state.commit_state.to_message();
+  *response.mutable_commit_state() = state->commit_state.to_message();
   const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
   if (!tail.ok()) co_return tail.status();
   response.set_tail(encode_extents(*tail));
@@ -339,19 +339,20 @@ Task<Result<proto::TurnRequest::Response>> serve_turn(Member& member, proto::Tur
   const VolumeId volume_id{request.volume_id()};
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   const Runtime& runtime = member.get_context().runtime;
-  VolumeState& state = member.get_volume_state(volume_id);
+  const VolumeStatePtr state = member.get_volume_state(volume_id);
   proto::TurnRequest::Response response;
   if (request.lifetime_ms() == 0) {
-    state.turns.remove_entry(request.owner_id());
+    state->turns.remove_entry(request.owner_id());
     member.get_release_condition().notify_all();
     co_return response;
   }
-  state.turns.renew_entry(request.owner_id(), get_wait_deadline(member, request.lifetime_ms()), request.extends_turn());
+  state->turns.renew_entry(request.owner_id(), get_wait_deadline(member, request.lifetime_ms()),
+                           request.extends_turn());
   const TimePoint deadline = get_wait_deadline(member, request.wait_ms());
   do {
-    response.set_has_turn(state.turns.has_turn(request.owner_id(), runtime.get_time()));
+    response.set_has_turn(state->turns.has_turn(request.owner_id(), runtime.get_time()));
   } while (!response.has_turn() && co_await member.get_release_condition().wait_until(deadline));
-  response.set_epoch(state.epoch);
+  response.set_epoch(state->epoch);
   co_return response;
 }
 
@@ -362,7 +363,7 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   if (check_epoch(member, volume_id, request.epoch()) != ReplyStatus::kOk) {
     co_return absl::FailedPreconditionError(fmt::format("epoch={:x} is not the member's epoch", request.epoch()));
   }
-  CommitState& commit_state = member.get_volume_state(volume_id).commit_state;
+  CommitState& commit_state = member.get_volume_state(volume_id)->commit_state;
   CommitState sealed = commit_state;
   sealed.merge(request.commit_state());
   // A refused seal must not stay in memory, because every later synchronization would have to store it.

@@ -116,7 +116,7 @@ class SyncPass {
     sources_.current[index] = response.is_current();
     for (const proto::StartSyncRequest::Volume& volume : response.volumes()) {
       const VolumeId volume_id{volume.volume_id()};
-      member_.get_volume_state(volume_id).commit_state.merge(volume.commit_state());
+      member_.get_volume_state(volume_id)->commit_state.merge(volume.commit_state());
       end_blocks_[volume_id] = std::max(end_blocks_[volume_id], std::min(volume.end_block(), kAllBlocks.end));
     }
   }

@@ -26,7 +26,7 @@ Task<bool> confirm_extents(Member& member, std::shared_ptr<const ShardQuorum> qu
     const auto response = co_await peers.confirm_extents(index, volume_id, extents);
     if (!response.ok() || !response->is_confirmed()) co_return FEDPOOL_PLANTED_BUG("discard_unconfirmed_hedges");
     if (member.is_deleted(volume_id)) co_return false;
-    member.get_volume_state(volume_id).commit_state.advance_watermark(
+    member.get_volume_state(volume_id)->commit_state.advance_watermark(
         decode_object<Version>(to_bytes(response->watermark())));
   }
   co_return true;
@@ -36,10 +36,10 @@ Task<bool> confirm_extents(Member& member, std::shared_ptr<const ShardQuorum> qu
 // committed, so a copy of it that arrives after the listing counts toward no quorum.
 Task<bool> discard_replicated_writes(Member& member, std::shared_ptr<const ShardQuorum> quorum, VolumeId volume_id) {
   if (!member.has_extents(volume_id)) co_return true;
-  const VolumeState& state = member.get_volume_state(volume_id);
-  const VersionRange versions{.through = state.commit_state.get_watermark()};
+  const VolumeStatePtr state = member.get_volume_state(volume_id);
+  const VersionRange versions{.through = state->commit_state.get_watermark()};
   // The watermark also covers the writes of a deposed owner, which can complete a quorum here until it is fenced.
-  if (state.epoch < versions.through.epoch || member.is_any_write_running(state.earlier_write_count)) co_return false;
+  if (state->epoch < versions.through.epoch || member.is_any_write_running(state->earlier_write_count)) co_return false;
   BlockRange rest = kAllBlocks;
   Result<ExtentList> extents;
   do {

@@ -46,7 +46,7 @@ void maybe_merge_commit_state(Member& member, VolumeId volume_id, const proto::C
   commit_state.merge(message);
   if (std::ranges::any_of(member.get_view(volume_id).list_uncommitted_writes(),
                           [&](VersionedRange write) { return commit_state.aborts_any_block(write); })) {
-    member.get_volume_state(volume_id).commit_state.merge(message);
+    member.get_volume_state(volume_id)->commit_state.merge(message);
   }
 }
 
@@ -94,7 +94,7 @@ Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member,
     proto::StartSyncRequest::Volume& volume = *response.add_volumes();
     volume.set_volume_id(to_number(volume_id));
     volume.set_end_block(get_sync_end_block(member, volume_id));
-    *volume.mutable_commit_state() = member.get_volume_state(volume_id).commit_state.to_message();
+    *volume.mutable_commit_state() = member.get_volume_state(volume_id)->commit_state.to_message();
   }
   co_return response;
 }
@@ -137,7 +137,7 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Membe
     is_confirmed = co_await has_extent(member, volume_id, (*extents)[index]);
   }
   response.set_is_confirmed(is_confirmed);
-  const Version watermark = member.get_volume_state(volume_id).commit_state.get_watermark();
+  const Version watermark = member.get_volume_state(volume_id)->commit_state.get_watermark();
   *response.mutable_watermark() = to_text(get_object_bytes(watermark));
   co_return response;
 }

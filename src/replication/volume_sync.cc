@@ -38,7 +38,7 @@ VolumeSync::VolumeSync(Member& member, const SyncSources& sources, VolumeId volu
       sources_(sources),
       volume_id_(volume_id),
       view_(member.get_view(volume_id, first_skipped)),
-      commit_state_(member.get_volume_state(volume_id).commit_state),
+      commit_state_(*view_.commit_state),
       peers_(member.get_context().endpoint, sources.quorum, sources.unverified, first_skipped),
       copier_(member, sources, volume_id, first_skipped) {
   if (first_skipped != kMaxVersion || !commit_state_.has_aborted_writes()) return;

@@ -15,10 +15,10 @@ Task<Status> append_prior_extents(const VolumeView& view, Extent stored, Version
   for (size_t count = 1; !rest.empty() && extents.size() < kMaxListedExtents; ++count) {
     if (count % kLookupsPerStep == 0) co_await view.steps.admit_work(kListingCpuTime);
     const Result<Extent> prior = co_await view.store.read_first_prior_extent(
-        view.object_id, view.commit_state.find_uniform_prefix(rest), view.make_filter());
+        view.object_id, view.commit_state->find_uniform_prefix(rest), view.make_filter());
     FEDPOOL_CO_RETURN_IF_ERROR(prior.status());
     // A seal may have arrived meanwhile.
-    const BlockRange blocks = view.commit_state.find_uniform_prefix(prior->blocks);
+    const BlockRange blocks = view.commit_state->find_uniform_prefix(prior->blocks);
     if (versions.contains(prior->version)) extents.push_back({blocks, prior->version, prior->is_zero});
     rest.begin = blocks.end;
   }
@@ -55,12 +55,12 @@ Task<Result<uint64_t>> read_visible_digest(VolumeView view, BlockRange blocks) {
 // A version that is valid in some blocks may be aborted in others, where a void one covers it. It must not be exposed.
 store::WriteVisibility get_visibility(const VolumeView& view, VersionedRange write) {
   using enum store::WriteVisibility;
-  if (view.commit_state.aborts_any_block(write) && !FEDPOOL_PLANTED_BUG("show_aborted_write")) return kAborted;
-  return write.version >= view.first_skipped && !view.commit_state.is_committed(write.version) ? kSkipped : kVisible;
+  if (view.commit_state->aborts_any_block(write) && !FEDPOOL_PLANTED_BUG("show_aborted_write")) return kAborted;
+  return write.version >= view.first_skipped && !view.commit_state->is_committed(write.version) ? kSkipped : kVisible;
 }
 
 bool may_skip_writes(const VolumeView& view) {
-  return view.first_skipped != kMaxVersion || view.commit_state.has_aborted_writes();
+  return view.first_skipped != kMaxVersion || view.commit_state->has_aborted_writes();
 }
 
 }  // namespace
@@ -68,7 +68,7 @@ bool may_skip_writes(const VolumeView& view) {
 std::vector<VersionedRange> VolumeView::list_uncommitted_writes(BlockRange blocks) const {
   std::vector<VersionedRange> writes = store.list_reversible_writes(object_id);
   std::erase_if(writes, [&](VersionedRange write) {
-    return !write.blocks.overlaps(blocks) || commit_state.is_committed(write.version);
+    return !write.blocks.overlaps(blocks) || commit_state->is_committed(write.version);
   });
   return writes;
 }

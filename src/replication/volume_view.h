@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "replication/commit_state.h"
 #include "runtime/step_queue.h"
 #include "store/block_store.h"
@@ -13,7 +15,7 @@ namespace fedpool::replication {
 struct VolumeView {
   store::BlockStore& store;
   StepQueue& steps;
-  const CommitState& commit_state;
+  std::shared_ptr<const CommitState> commit_state;
   store::ObjectId object_id;
   Version first_skipped = kMaxVersion;
 

@@ -97,8 +97,6 @@ def test_opens_a_stored_state_on_other_hosts(loopback_fleet: Fleet, archive_path
     check_stopped_state(loopback_fleet, stored_states.load_archive(loopback_fleet, archive_path), needs_recovery)
 
 
-# The set-up must catch the previous release in a transient state, and can time out on a busy host.
-@pytest.mark.slow
 @pytest.mark.parametrize("state_name", stored_states.STATES)
 def test_opens_a_state_of_the_previous_release_in_place(previous_fleet: Fleet, binary: Path, state_name: str) -> None:
     """Unlike an archive, this keeps the addresses and the shared memory."""

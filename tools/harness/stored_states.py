@@ -24,8 +24,8 @@ BLOCK_COUNT = 2048
 INCOMPRESSIBLE_BLOCK_COUNT = 8
 SERVER_CAPACITY = "64MiB"
 MANIFEST_NAME = "expected.json"
-# A move of the volume to such a server takes over a minute.
-SLOW_SERVER_FLAGS: Flags = {"bandwidth": "128KiB/s"}
+# A move of the volume to such a server takes over a minute. Without the emulation, a repair exceeds the bandwidth.
+SLOW_SERVER_FLAGS: Flags = {"bandwidth": "128KiB/s", "emulate_device": True}
 
 
 @dataclass

@@ -70,6 +70,9 @@ TOPOLOGIES = {
     "overlap4": Topology(4, 1, [2, 3], ["overlap_reboots"]),
     "overlap_trust": Topology(4, 1, [2, 3], ["overlap_reboots"], trusts_host_record=True),
     "removal": Topology(5, 2, [2, 3], REMOVAL_FAULTS),
+    "removal_majority": Topology(3, 3, [2, 3], ["remove_partitioned_majority"]),
+    "recovery2": Topology(2, 2, [2], RECOVERY_FAULTS),
+    "recovery6": Topology(6, 1, [5], RECOVERY_FAULTS),
     "recovery3": Topology(3, 2, [3], RECOVERY_FAULTS),
     "recovery5": Topology(5, 1, [3, 3], RECOVERY_FAULTS),
     "full": Topology(4, 1, [3, 3], GATEWAY_FAULTS, has_full_disks=True),
@@ -102,6 +105,7 @@ class Schedule:
         self.random = random.Random(seed)
         self.pools = {f"pool{index}-copies{count}": count for index, count in enumerate(topology.copy_counts)}
         self.racks = [f"r{index}" for index in range(topology.rack_count)]
+        self.lost_rack_count = min(topology.copy_counts) - 1
         self.failures: list[str] = []
         self.fault_name = ""
         # From the start of a fault that needs `cluster recover` until its confirmation.
@@ -229,12 +233,16 @@ class Schedule:
                 self.report_failure(f"{error}: {error.__cause__}")
             self.rack_shortages[name].append(range(start_time, time.monotonic_ns()))
 
+    def wait_for_voting_standbys(self, pool_name: str) -> None:
+        wait_until(lambda: "block their reads" not in str(self.fleet.cli.get_pool(pool_name)["warnings"]), "standbys")
+
     def wait_for_recovery(self) -> None:
         time.sleep(2)
         self.fleet.wait_for_servers(*self.fleet.list_server_names())
         for name in self.pools:
             self.fleet.wait_for_healthy_pool(name)
-            wait_until(lambda: "block their reads" not in str(self.fleet.cli.get_pool(name)["warnings"]), "standbys")  # noqa: B023
+            if len(self.racks) > self.pools[name]:
+                self.wait_for_voting_standbys(name)
         assert not self.fleet.find_crashed_processes()
         self.probe_pools(list(self.pools), expects_writes=True)
 
@@ -370,6 +378,10 @@ class Schedule:
         members = self.fleet.cli.get_pool(self.random.choice(list(self.pools)))["members"]
         self._remove_partitioned_servers(list({self.fleet.nodes[name].flags["rack"]: name for name in members}.values()))
 
+    def remove_partitioned_majority(self) -> None:
+        racks = self.draw_racks(len(self.racks))
+        self._remove_partitioned_servers([name for rack in racks for name in self.random.sample(rack, len(rack) - 1)])
+
     def _remove_partitioned_servers(self, names: list[str]) -> None:
         with self.fleet.isolate_hosts(*names, GATEWAYS[1]):
             self.remove_servers(names)
@@ -387,10 +399,10 @@ class Schedule:
     # Recoveries.
 
     def destroy_racks(self) -> None:
-        self._recover_without([name for rack in self.draw_racks(2) for name in rack])
+        self._recover_without([name for rack in self.draw_racks(self.lost_rack_count) for name in rack])
 
     def destroy_racks_beside_outdated_rack(self) -> None:
-        outdated_servers, *racks = self.draw_racks(3)
+        outdated_servers, *racks = self.draw_racks(self.lost_rack_count + 1)
         names = [name for rack in racks for name in rack]
         with self.fleet.isolate_hosts(*outdated_servers):
             self.sleep_up_to(12)
@@ -398,7 +410,7 @@ class Schedule:
         self._recover_without(names)
 
     def destroy_racks_during_power_cycle(self) -> None:
-        names = [name for rack in self.draw_racks(2) for name in rack]
+        names = [name for rack in self.draw_racks(self.lost_rack_count) for name in rack]
         self.start_in_random_order([name for name in self.cut_site_power() if name not in names])
         log_progress(f"  {wait_until(lambda: self.fleet.cli.run('server', 'confirm', '--all'), 'server confirm')}")
         self._recover_without(names)
@@ -418,7 +430,7 @@ class Schedule:
                 cli.run("cluster", "recover", "--confirm", plan_id)
             return True
 
-        with self.check_rack_shortage(len(self.racks) - 2):
+        with self.check_rack_shortage(len(self.racks) - self.lost_rack_count):
             self.remove_servers(names)
             self.sleep_up_to(5)
             wait_until(execute_plan, "cluster recover")

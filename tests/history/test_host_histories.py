@@ -292,8 +292,13 @@ class Schedule:
         if not self.topology.trusts_host_record:
             if len(self.racks) > 3:
                 self.probe_pools([name for name, copy_count in self.pools.items() if copy_count > 2])
-            wait_until(lambda: self.fleet.cli.run("server", "confirm", "--all"), "server confirm")
+            wait_until(self.confirm_servers, "server confirm")
         self.probe_pools(list(self.pools))
+
+    def confirm_servers(self) -> bool:
+        """A process that started with an old disk refuses, also after it has caught up."""
+        result = self.fleet.cli.run_unchecked("server", "confirm", "--all")
+        return result.returncode == 0 or "not as the server last left it" in result.stderr
 
     def remove_servers(self, names: list[str]) -> None:
         wait_until(lambda: self.fleet.cli.run("server", "remove", *names), f"the removal of {names}")

@@ -140,5 +140,5 @@ every 20 ms instead. ThreadSanitizer covered `base`, `runtime`, `rpc`, `client` 
 ## Host records and the explicit recovery
 
 An independent check recorded 174 histories with 509 faults and 9 million operations, on seven builds up to 150a2c0, and found no broken promise. As a
-control, it restored a host record under `--trust-host-record`, and the checker reported the violation. Its schedules are in commit 06196796, which is in the
-history but not in the tree. They missed [two ways to lose a write](bugs/group_rebuild/recovery-misses-stopped-holder.md) that a review of the code found.
+control, it restored a host record under `--trust-host-record`, and the checker reported the violation. Its schedules are in `tests/history/test_host_histories.py`.
+They missed [two ways to lose a write](bugs/group_rebuild/recovery-misses-stopped-holder.md) that a review of the code found.

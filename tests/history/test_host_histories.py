@@ -133,7 +133,9 @@ class Schedule:
 
     def create_pool(self, name: str, copy_count: int, size_mib: int) -> None:
         cli = self.fleet.cli
-        cli.run("pool", "create", name, f"--capacity={size_mib}MiB", "--iops=2000", "--p99=60s", f"--copies={copy_count}")
+        cli.run(
+            "pool", "create", name, f"--capacity={size_mib}MiB", "--iops=2000", "--p99=60s", f"--copies={copy_count}"
+        )
         for volume_name, volume_mib in {"disk": 16, "closing": 1, "filler": size_mib - 17}.items():
             wait_until(lambda: cli.run("volume", "create", f"{name}/{volume_name}", f"--size={volume_mib}MiB"), name)  # noqa: B023
         self.fleet.wait_for_healthy_pool(name)
@@ -183,7 +185,8 @@ class Schedule:
                 is_paused = uri in paused_uris and random.random() < 0.2
                 signal_number = signal.SIGSTOP if is_paused else signal.SIGCONT
                 ClosingClient(uri, f"closing {uri} paused={is_paused}", output).close_during_writes(
-                    draw_block_writes(16), lambda: self.fleet.send_signal(signal_number, PAUSED_GATEWAY)  # noqa: B023
+                    draw_block_writes(16),
+                    lambda: self.fleet.send_signal(signal_number, PAUSED_GATEWAY),  # noqa: B023
                 )
                 reattach_client(random.choice(uris[2:] if is_paused else uris), output)
                 self.fleet.send_signal(signal.SIGCONT, PAUSED_GATEWAY)
@@ -194,7 +197,11 @@ class Schedule:
             with suppress(CommandError):
                 for name, server in self.fleet.cli.list_servers().items():
                     granted, advertised = server["granted"], server["advertised"]
-                    if granted and advertised and any(granted[key] > advertised[key] for key in ("capacity_bytes", "iops")):
+                    if (
+                        granted
+                        and advertised
+                        and any(granted[key] > advertised[key] for key in ("capacity_bytes", "iops"))
+                    ):
                         self.report_failure(f"overcommit on {name}: {granted} > {advertised}")
 
     # Checks.
@@ -215,9 +222,14 @@ class Schedule:
                 client = RecordingClient(self.fleet.get_uri(f"{pool_name}/disk"), "probe", output)
                 sectors = DENSE_SECTORS[::1000] if expects_writes else []
                 writes = [Request("write", range(sector, sector + 1)) for sector in sectors]
-                errors = {"read": client.read_volume(16 * 2048), "write": client.complete_requests(writes) if writes else None}
+                errors = {
+                    "read": client.read_volume(16 * 2048),
+                    "write": client.complete_requests(writes) if writes else None,
+                }
             if any(errors.values()):
-                self.report_failure(f"{pool_name} is unavailable after {time.monotonic() - start_time_s:.0f} s: {errors}")
+                self.report_failure(
+                    f"{pool_name} is unavailable after {time.monotonic() - start_time_s:.0f} s: {errors}"
+                )
 
         with ThreadPoolExecutor() as executor:
             list(executor.map(probe_pool, pool_names))
@@ -287,7 +299,7 @@ class Schedule:
         return copy
 
     def probe_after_reboot(self) -> None:
-        """One rack is absent. Known limits permit a wait for `server confirm` with two copies, and with three voters."""
+        """One rack is absent. Known limits permit a wait for `server confirm` with two copies or three voters."""
         time.sleep(TRUST_DELAY_S)
         if not self.topology.trusts_host_record:
             if len(self.racks) > 3:
@@ -381,7 +393,9 @@ class Schedule:
 
     def remove_partitioned_members(self) -> None:
         members = self.fleet.cli.get_pool(self.random.choice(list(self.pools)))["members"]
-        self._remove_partitioned_servers(list({self.fleet.nodes[name].flags["rack"]: name for name in members}.values()))
+        self._remove_partitioned_servers(
+            list({self.fleet.nodes[name].flags["rack"]: name for name in members}.values())
+        )
 
     def remove_partitioned_majority(self) -> None:
         racks = self.draw_racks(len(self.racks))

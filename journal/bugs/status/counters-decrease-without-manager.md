@@ -7,9 +7,9 @@
   from that state.
 - **Fix:** they are exported only from a manager that a majority of its voters has confirmed after the request arrived. It
   has applied every earlier commit. A gap in a series does not change `increase()`.
-- **First fix:** any manager's counters were exported, to save a round of messages per pool. A deposed manager
-  steps down by its own clock, which sufficed after pauses of 4 to 60 s and after partitions. If that clock stops, as on a
-  suspended host, and then runs slowly, the manager answers first, and the counters decreased (simulated).
+- **First fix:** any manager's counters were exported, to save a round of messages per pool. Pauses of 4 to 60 s and
+  partitions did not break that: the manager stepped down first, by its clock or on its successor's queued messages. A
+  suspended host has neither, and its deposed manager made the counters decrease (simulated).
 - **Rejected:** a maximum kept in the gateway, which its restart would lose.
 - **Left:** a group that is rebuilt from a minority continues from that minority's counters.
 - **Tests:** `PrometheusCounters`, `Metrics.OnlyAConfirmedManagerProvidesCounters`.

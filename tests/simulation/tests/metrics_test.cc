@@ -66,13 +66,15 @@ TEST_F(PrometheusCounters, DoNotDecreaseWhenOnlyAReplacedManagerAnswers) {
 TEST_F(PrometheusCounters, DoNotDecreaseWhenADeposedManagerAnswersAfterASuspension) {
   scrape_for(20s);
   const double initial_count = get_read_count();
+  const ProcessList successors = {&voters_[1]->get_process(), &voters_[2]->get_process()};
+  cluster_.get_network().partition({&voters_[0]->get_process()}, successors);
   voters_[0]->pause();
   voters_[0]->get_process().set_clock_rate(1e-3);
   scrape_for(60s);
   ASSERT_GT(get_read_count(), initial_count);
   cluster_.get_tenant(pool_id_).stop_traffic();
-  cluster_.get_network().isolate({&voters_[1]->get_process(), &voters_[2]->get_process()});
-  voters_[0]->get_process().set_clock_rate(0.25);
+  cluster_.get_network().isolate(successors);
+  voters_[0]->get_process().set_clock_rate(1);
   voters_[0]->resume();
   scrape_for(20s);
 }

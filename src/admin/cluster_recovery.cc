@@ -166,15 +166,25 @@ Task<> ClusterRecovery::inspect_pools() {
 Task<> ClusterRecovery::find_removed_servers() {
   proto::FindRemovedServersRequest request;
   std::set<uint64_t> server_ids;
-  for (const proto::ServerRef& server : pool::list_named_servers(cluster_)) {
+  const ServerList named_servers = pool::list_named_servers(cluster_);
+  for (const proto::ServerRef& server : named_servers) {
     if (!cluster_.answered_servers.contains(get_server_id(server))) server_ids.insert(server.server_id());
   }
   request.mutable_server_ids()->Assign(server_ids.begin(), server_ids.end());
   const ServerList sources = list_answered_servers(cluster_, kRemovalSourceCount);
   co_await run_in_parallel(runtime_, sources.size(), kWindowSize, [&](size_t index) -> Task<> {
     const auto response = co_await endpoint_.call(sources[index].address(), request);
-    if (response.ok()) cluster_.removed_ids.merge(membership::to_server_ids(response->removed_server_ids()));
+    if (!response.ok()) co_return;
+    cluster_.removed_ids.merge(membership::to_server_ids(response->removed_server_ids()));
+    for (const uint64_t server_id : response->unfenced_server_ids()) {
+      cluster_.removed_ids.insert(ServerId{server_id});
+      cluster_.unfenced_servers[ServerId{server_id}].set_server_id(server_id);
+    }
   });
+  for (const proto::ServerRef& server : named_servers) {
+    const auto entry = cluster_.unfenced_servers.find(get_server_id(server));
+    if (entry != cluster_.unfenced_servers.end()) entry->second = server;
+  }
 }
 
 Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id) {
@@ -309,6 +319,11 @@ std::vector<std::string> list_plan_warnings(const proto::RecoveryPlan& plan) {
     warnings.emplace_back(
         "The lost servers must be stopped. They can never rejoin any pool, and until they learn that, they serve "
         "earlier data to a gateway that reaches only them.");
+  }
+  if (std::ranges::count(plan.lost_servers(), "", &proto::ServerRef::name) > 0) {
+    warnings.emplace_back(
+        "A lost server without a name was removed, and no answer names it, but a shard may have moved to it. Start "
+        "every removed server that still has its disk, and plan again.");
   }
   if (!plan.silent_servers().empty()) {
     warnings.push_back(

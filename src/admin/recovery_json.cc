@@ -31,7 +31,8 @@ Json make_pool(const proto::PoolRecovery& pool) {
     document["shards"].push_back({{"index", shard.shard_index()},
                                   {"lost_members", make_servers(shard.lost_members())},
                                   {"remaining_members", make_servers(shard.remaining_members())},
-                                  {"may_lack_writes", shard.may_lack_writes()}});
+                                  {"may_lack_writes", shard.may_lack_writes()},
+                                  {"may_lack_known_writes", shard.may_lack_known_writes()}});
   }
   for (const proto::VolumeStatus& volume : pool.volumes())
     document["volumes"].push_back(make_json(make_volume_info(pool, volume)));

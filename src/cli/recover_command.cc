@@ -7,6 +7,7 @@
 #include "admin/cluster_recovery.h"
 #include "base/credential_identity.h"
 #include "base/quantity.h"
+#include "base/server_ref.h"
 #include "cli/commands.h"
 #include "cli/session.h"
 
@@ -20,8 +21,16 @@ std::string format_list(const auto& elements, const auto& format_element) {
 }
 
 std::string format_servers(const google::protobuf::RepeatedPtrField<proto::ServerRef>& servers) {
-  return format_list(
-      servers, [](const proto::ServerRef& server) { return fmt::format("{} in {}", server.name(), server.rack()); });
+  return format_list(servers, [](const proto::ServerRef& server) {
+    return server.name().empty() ? format_server_id(server) : fmt::format("{} in {}", server.name(), server.rack());
+  });
+}
+
+const char* describe_loss(const proto::ShardRecovery& shard) {
+  if (!shard.may_lack_writes()) return "";
+  return shard.may_lack_known_writes() ? ": ACKNOWLEDGED WRITES MAY BE LOST"
+                                       : ": ACKNOWLEDGED WRITES MAY BE LOST if it was moved, or its copies were "
+                                         "lowered, without the remaining members";
 }
 
 void print_group(const GroupRecovery& group) {
@@ -38,7 +47,7 @@ void print_pool(const proto::PoolRecovery& pool) {
   print_line("Pool {}", pool.name());
   if (pool.has_group()) print_group(pool.group());
   for (const proto::ShardRecovery& shard : pool.shards()) {
-    print_line("  Shard {}{}", shard.shard_index(), shard.may_lack_writes() ? ": ACKNOWLEDGED WRITES MAY BE LOST" : "");
+    print_line("  Shard {}{}", shard.shard_index(), describe_loss(shard));
     print_line("    Lost members: {}", format_servers(shard.lost_members()));
     print_line("    Remaining members: {}", format_servers(shard.remaining_members()));
   }

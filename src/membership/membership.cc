@@ -96,6 +96,9 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   bool is_fenced(ServerId server_id) const override {
     return view_.get_cluster().get_removed_servers().get_state(server_id) == RemovalState::kFenced;
   }
+  std::vector<ServerId> list_unfenced_removals() const override {
+    return view_.get_cluster().get_removed_servers().list_unfenced_ids();
+  }
   bool is_removed(ServerId server_id) const override { return view_.get_cluster().is_removed(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 

@@ -60,6 +60,8 @@ class Membership {
   // Whether a confirmed `cluster recover` has given the server up, so that it counts as stopped for good. Implies
   // is_removed().
   [[nodiscard]] virtual bool is_fenced(ServerId server_id) const = 0;
+  // Returns the servers that are removed and not fenced. Gossip keeps only their identifiers.
+  [[nodiscard]] virtual std::vector<ServerId> list_unfenced_removals() const = 0;
   // Fails with kFailedPrecondition unless all of `server_ids` are fenced.
   [[nodiscard]] Status check_fenced(const std::set<ServerId>& server_ids) const;
 

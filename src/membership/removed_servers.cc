@@ -21,6 +21,16 @@ RemovalState RemovedServers::get_state(ServerId server_id) const {
   return entry == bucket->second.states.end() ? RemovalState::kPresent : entry->second;
 }
 
+std::vector<ServerId> RemovedServers::list_unfenced_ids() const {
+  std::vector<ServerId> server_ids;
+  for (const auto& [index, bucket] : buckets_) {
+    for (const auto& [server_id, state] : bucket.states) {
+      if (state == RemovalState::kRemoved) server_ids.push_back(server_id);
+    }
+  }
+  return server_ids;
+}
+
 void RemovedServers::write_request(proto::GossipState& request) const {
   if (server_count_ < kBucketCount) return write_response({}, request);
   request.mutable_removed_bucket_checksums()->Resize(kBucketCount, 0);

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
+#include <vector>
 
 #include "base/ids.h"
 #include "membership/gossip.pb.h"
@@ -26,6 +27,7 @@ class RemovedServers {
   bool raise_state(ServerId server_id, RemovalState state);
 
   [[nodiscard]] RemovalState get_state(ServerId server_id) const;
+  [[nodiscard]] std::vector<ServerId> list_unfenced_ids() const;
   [[nodiscard]] uint64_t get_checksum() const { return checksum_; }
   // Omits empty buckets.
   [[nodiscard]] const std::map<size_t, Bucket>& get_buckets() const { return buckets_; }

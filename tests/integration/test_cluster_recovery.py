@@ -1,6 +1,10 @@
 """`server remove` changes no quorum, and `cluster recover` continues from a minority."""
 
-from harness.blocks import count_versions, fill_range
+import time
+
+import pytest
+
+from harness.blocks import count_versions, fill_range, read_blocks, write_blocks
 from harness.fleet import Fleet
 from harness.pools import recover_cluster
 from harness.waiting import wait_until
@@ -51,3 +55,48 @@ def test_removed_majority_returns_with_its_writes(loopback_fleet: Fleet) -> None
     assert (result.returncode, "does not match" in result.stderr) == (1, True), result.stderr
     fleet.wait_for_healthy_pool("db", *members)
     assert set(count_versions(fleet.connect_volume(export_name))) == {1}
+
+
+@pytest.mark.parametrize("unseen_change", ["removed_holder", "raised_copies"])
+def test_recovery_keeps_the_writes_of_a_stopped_holder(loopback_fleet: Fleet, unseen_change: str) -> None:
+    """The pool repairs onto r3s0 while the later survivor is down. Two racks are then destroyed, and r3s0 stops."""
+    fleet, cli = loopback_fleet, loopback_fleet.cli
+    # No command shows that a change has reached the gossip and the disks of all servers.
+    propagation_s = 12
+    fleet.start_cluster(3)
+    fleet.add_server("r3s0", "r3")
+    cli.run("server", "drain", "r3s0")
+    holder_id = cli.run_json("server", "show", "r3s0")["id"]
+    time.sleep(propagation_s)
+    export_name = fleet.create_volume("db", "1MiB", iops=100, copies=2 if unseen_change == "raised_copies" else 3)
+    assert write_blocks(fleet.connect_volume(export_name), 1, [0]) == {0: 1}
+    time.sleep(propagation_s)
+    survivor = cli.get_pool("db")["members"][0]
+    destroyed = sorted({"r0s0", "r1s0", "r2s0"} - {survivor})
+    fleet.kill_processes(survivor)
+    fleet.wait_for_servers(survivor, state="down")
+    cli.run("server", "drain", "r3s0", "--cancel")
+    wait_until(lambda: cli.run("pool", "set", "db", "--copies=3"), "the target of three copies")
+    wait_until(lambda: set(cli.get_pool("db")["members"]) == {*destroyed, "r3s0"}, "the repair")
+    fleet.wait_for_healthy_pool("db", survivor)
+    assert write_blocks(fleet.connect_volume(export_name), 2, [0]) == {0: 2}
+
+    fleet.kill_processes("gateway", *destroyed, "r3s0")
+    fleet.start_processes(survivor)
+    time.sleep(propagation_s)
+    if unseen_change == "removed_holder":
+        remove_servers(fleet, *destroyed, "r3s0")
+        plan = cli.run_json("cluster", "recover")
+        assert holder_id in [server["id"] for server in plan["lost_servers"]]
+        assert plan["pools"][0]["shards"][0]["may_lack_writes"]
+        assert "ACKNOWLEDGED WRITES MAY BE LOST" in cli.run("cluster", "recover")
+    else:
+        remove_servers(fleet, *destroyed)
+        result = cli.run_unchecked("cluster", "recover")
+        assert (result.returncode, "restart or remove r3s0" in result.stderr) == (1, True), result.stderr
+
+    fleet.start_processes("r3s0")
+    fleet.wait_for_servers("r3s0", state="draining" if unseen_change == "removed_holder" else "up")
+    recover_cluster(cli)
+    fleet.start_processes("gateway")
+    assert read_blocks(fleet.connect_volume(export_name), [0]) == {0: 2}

@@ -1,13 +1,12 @@
 """Known issues of README.md. Each test is an expected failure, and fails once its issue is fixed."""
 
 import mmap
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
 
-from harness.blocks import make_block, read_blocks, write_blocks
+from harness.blocks import make_block, write_blocks
 from harness.fleet import Fleet
 from harness.pools import wait_for_pool_state
 from harness.waiting import wait_until
@@ -51,39 +50,3 @@ def test_repair_ends_although_an_unsettled_block_is_corrupt(loopback_fleet: Flee
     except TimeoutError:
         # Not strict: on a busy machine, the gateway settles the write before it is killed.
         pytest.xfail("a known issue in README.md")
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize("unseen_change", ["removed_holder", "raised_copies"])
-def test_recovery_keeps_the_writes_of_a_stopped_holder(loopback_fleet: Fleet, unseen_change: str) -> None:
-    """The pool repairs onto r3s0 while the later survivor is down. Two racks are then destroyed, and r3s0 stops."""
-    fleet, cli = loopback_fleet, loopback_fleet.cli
-    # No command shows that a change has reached the gossip and the disks of all servers.
-    propagation_s = 12
-    fleet.start_cluster(3)
-    fleet.add_server("r3s0", "r3")
-    cli.run("server", "drain", "r3s0")
-    time.sleep(propagation_s)
-    export_name = fleet.create_volume("db", "1MiB", iops=100, copies=2 if unseen_change == "raised_copies" else 3)
-    assert write_blocks(fleet.connect_volume(export_name), 1, [0]) == {0: 1}
-    time.sleep(propagation_s)
-    survivor = cli.get_pool("db")["members"][0]
-    destroyed = sorted({"r0s0", "r1s0", "r2s0"} - {survivor})
-    fleet.kill_processes(survivor)
-    fleet.wait_for_servers(survivor, state="down")
-    cli.run("server", "drain", "r3s0", "--cancel")
-    wait_until(lambda: cli.run("pool", "set", "db", "--copies=3"), "the target of three copies")
-    wait_until(lambda: set(cli.get_pool("db")["members"]) == {*destroyed, "r3s0"}, "the repair")
-    fleet.wait_for_healthy_pool("db", survivor)
-    assert write_blocks(fleet.connect_volume(export_name), 2, [0]) == {0: 2}
-
-    fleet.kill_processes("gateway", *destroyed, "r3s0")
-    fleet.start_processes(survivor)
-    time.sleep(propagation_s)
-    cli.run("server", "remove", *destroyed, *(["r3s0"] if unseen_change == "removed_holder" else []))
-    plan_id = wait_until(lambda: cli.run_json("cluster", "recover")["plan_id"], "a plan")
-    cli.run("cluster", "recover", "--confirm", plan_id)
-    fleet.start_processes("gateway", "r3s0")
-    versions = read_blocks(fleet.connect_volume(export_name), [0])
-    with expect_known_issue(AssertionError, "rolled back"):
-        assert versions != {0: 1}, "the acknowledged write is rolled back"

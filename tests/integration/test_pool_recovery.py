@@ -76,7 +76,7 @@ def test_cluster_recover_rebuilds_shards_and_groups_without_a_majority(
     cluster.kill_processes(*lost_servers)
     cluster.cli.run("server", "remove", *lost_servers)
     [planned_pool] = recover_cluster(cluster.cli)["pools"]
-    assert planned_pool["shards"][0]["may_lack_writes"] == is_standby_lost
+    assert planned_pool["shards"][0]["may_lack_known_writes"] == is_standby_lost
     cluster.wait_for_healthy_pool("db", *lost_servers)
     connection = connect_volume(uri)
     assert connection.pread(MIB, 0) == data

@@ -75,7 +75,7 @@ def check_stopped_state(fleet: Fleet, expected: ExpectedState, needs_recovery: b
     fleet.spawn_processes(*expected.removed_servers)
     fleet.start_processes(*server_names, "gateway")
     if needs_recovery:
-        assert not any(shard["may_lack_writes"] for shard in recover_cluster(fleet.cli)["pools"][0]["shards"])
+        assert not any(shard["may_lack_known_writes"] for shard in recover_cluster(fleet.cli)["pools"][0]["shards"])
     handle = fleet.connect_volume(EXPORT_NAME)
     verify_volume(handle, expected)
     members = fleet.wait_for_healthy_pool(POOL_NAME, *expected.removed_servers, *expected.drained_servers)["members"]

@@ -140,6 +140,7 @@ class Fleet::OfferSnapshot final : public membership::Membership {
   [[nodiscard]] uint32_t get_gateway_generation(const std::string& /*name*/) const override { return 0; }
   void raise_gateway_generation(const std::string& /*name*/, uint32_t /*generation*/) override {}
   void remove_server(ServerId /*server_id*/) override {}
+  [[nodiscard]] std::vector<ServerId> list_unfenced_removals() const override { return {}; }
   [[nodiscard]] bool is_fenced(ServerId /*server_id*/) const override { return false; }
   [[nodiscard]] bool is_removed(ServerId /*server_id*/) const override { return false; }
   [[nodiscard]] const proto::ClusterRecord& get_cluster_record() const override {

@@ -607,12 +607,13 @@ components:
         remaining_voters: {$ref: "#/components/schemas/ServerRefs"}
     ShardRecovery:
       type: object
-      required: [index, lost_members, remaining_members, may_lack_writes]
+      required: [index, lost_members, remaining_members, may_lack_writes, may_lack_known_writes]
       properties:
         index: {type: integer}
         lost_members: {$ref: "#/components/schemas/ServerRefs"}
         remaining_members: {$ref: "#/components/schemas/ServerRefs"}
-        may_lack_writes: {type: boolean, description: The lost members may be the only holders of acknowledged writes.}
+        may_lack_writes: {type: boolean, description: The remaining members may lack acknowledged writes.}
+        may_lack_known_writes: {type: boolean, description: They may even if they have missed no move and no lower copy count.}
     PoolRecovery:
       type: object
       description: The target, volumes and credentials are those that the pool has afterwards.

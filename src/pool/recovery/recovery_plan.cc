@@ -139,6 +139,14 @@ class Planner {
     return recovery;
   }
 
+  // Without a manager, no config records these as old.
+  [[nodiscard]] MemberSet select_rolled_back(const ShardQuorum& quorum) const {
+    return quorum.select_members([&](const ShardMember& member) {
+      const auto report = reports_.find(get_server_id(member.server()));
+      return report != reports_.end() && report->second.disk_evidence().is_rolled_back();
+    });
+  }
+
   void plan_shard(const proto::ShardConfig& config, bool is_accepted, proto::PoolRecovery& recovery) {
     const ShardQuorum quorum(config);
     add_member_views(observations_, quorum, reports_);
@@ -155,8 +163,13 @@ class Planner {
     shard.set_shard_index(config.shard_index());
     shard.set_converged_number(config.converged_number());
     const MemberSet old_disks = quorum.select_by_disk_state(ShardMember::OLD);
-    shard.set_may_lack_writes(replication::WriteHistory(quorum).may_be_only_holders(lost | removed | old_disks));
-    has_lost_shard_majority_ |= replication::WriteHistory(quorum).may_be_majority(lost | removed);
+    const replication::WriteHistory history(quorum);
+    shard.set_may_lack_known_writes(history.may_be_only_holders(lost | removed | old_disks));
+    // A majority of the voters and a majority of the shard can change its config, unseen by all other servers.
+    const bool may_have_moved =
+        recovery.has_group() && history.may_be_majority(lost | removed | old_disks | select_rolled_back(quorum));
+    may_have_unnamed_holders_ |= may_have_moved;
+    shard.set_may_lack_writes(shard.may_lack_known_writes() || may_have_moved);
     for (size_t index = 0; index < quorum.get_members().size(); ++index) {
       const proto::ServerRef& server = quorum.get_members()[index]->server();
       // The destination of a move may also be a standby.
@@ -174,22 +187,29 @@ class Planner {
       proto::ShardRecovery& shard = *recovery.add_shards();
       shard.set_shard_index(shard_index);
       shard.set_may_lack_writes(true);
+      shard.set_may_lack_known_writes(true);
+      may_have_unnamed_holders_ = true;
     }
     for (const proto::ServerRef& server : state.silent_servers()) {
       if (!is_lost(get_server_id(server))) awaited_names_.insert(server.name());
     }
-    // Lost servers that were a majority of the group and of a shard may have moved that shard to any server, unseen by
-    // all that answer. In fewer racks than copies, they must not cost an acknowledged write.
-    std::set<std::string> lost_racks;
-    for (const auto& [server_id, server] : lost_servers_) lost_racks.insert(server.rack());
-    const bool may_have_moved = (has_lost_shard_majority_ || !state.unlocated_shard_indices().empty()) &&
-                                lost_racks.size() < state.layout().target().copies() &&
-                                !FEDPOOL_PLANTED_BUG("recovery.ignore_unnamed_holders");
-    const bool are_members_unknown =
-        recovery.group().action() == GroupRecovery::UNREGISTER && pool.entry.members().empty();
+    if (recovery.group().action() == GroupRecovery::UNREGISTER)
+      may_have_unnamed_holders_ |= !state.is_deleted() || pool.entry.members().empty();
+    if (may_have_unnamed_holders_ && !FEDPOOL_PLANTED_BUG("recovery.ignore_unnamed_holders"))
+      return plan_unnamed_holders();
     for (const proto::ServerRef& server : cluster_.silent_servers) {
-      if (may_have_moved || are_members_unknown || std::ranges::count(pool.entry.members(), server.name()) > 0)
-        await_unless_settled(server);
+      if (std::ranges::count(pool.entry.members(), server.name()) > 0) await_unless_settled(server);
+    }
+  }
+
+  // Any disk that has not answered may hold acknowledged writes, also one that its server has replaced. The survivors'
+  // copy count and racks cannot exclude that, because they may be outdated too.
+  void plan_unnamed_holders() {
+    for (const proto::ServerRef& server : cluster_.silent_servers) {
+      if (!is_lost(get_server_id(server))) awaited_names_.insert(server.name());
+    }
+    for (const auto& [server_id, server] : cluster_.unfenced_servers) {
+      if (is_lost(server_id)) lost_servers_.emplace(server_id, server);
     }
   }
 
@@ -215,7 +235,7 @@ class Planner {
   Observations observations_;
   ServerMap lost_servers_;
   std::set<std::string> awaited_names_;
-  bool has_lost_shard_majority_ = false;
+  bool may_have_unnamed_holders_ = false;
 };
 
 // Omits what changes by itself while the operator reads the plan, such as the destinations of repairs.
@@ -226,7 +246,8 @@ uint64_t compute_plan_id(const proto::RecoveryPlan& plan) {
     for (const proto::VolumeStatus& volume : pool.volumes()) contents += volume.SerializeAsString();
     contents += fmt::to_string(fmt::join(pool.credential_identities(), " "));
     for (const proto::ShardRecovery& shard : pool.shards())
-      contents += fmt::format(" {} {}", shard.converged_number(), shard.may_lack_writes());
+      contents +=
+          fmt::format(" {} {} {}", shard.converged_number(), shard.may_lack_writes(), shard.may_lack_known_writes());
   }
   const std::string scope = reduce_to_scope(plan).SerializeAsString();
   return std::max<uint64_t>(1, uint64_t{compute_crc32c(to_bytes(scope))} << 32 | compute_crc32c(to_bytes(contents)));

@@ -37,8 +37,10 @@ struct ClusterInspection {
   std::map<ServerId, proto::ServerRef> answered_servers;
   // Those that gossip lists, and that have not answered.
   std::vector<proto::ServerRef> silent_servers;
-  // Covers every server that list_named_servers() returns.
+  // Covers every server that list_named_servers() returns, and `unfenced_servers`.
   std::set<ServerId> removed_ids;
+  // Every removed server that is not fenced, and so may return. One that no answer names has only a server_id.
+  std::map<ServerId, proto::ServerRef> unfenced_servers;
   GroupInspection directory;
   std::map<PoolId, PoolInspection> pools;
 };

@@ -67,6 +67,8 @@ ResponseTask<proto::FindRemovedServersRequest> RecoveryService::handle_request(
   for (const uint64_t server_id : request.server_ids()) {
     if (server_.membership.is_removed(ServerId{server_id})) response.add_removed_server_ids(server_id);
   }
+  for (const ServerId server_id : server_.membership.list_unfenced_removals())
+    response.add_unfenced_server_ids(to_number(server_id));
   co_return response;
 }
 

@@ -45,7 +45,7 @@ TEST_F(TwoLostRacks, PlanNamesWhatIsLostAndWhatRemainsAndChangesNothing) {
   EXPECT_EQ(pool.volumes().at(0).name(), kDefaultVolumeName);
   EXPECT_THAT(pool.credential_identities(), testing::ElementsAre("db+guest"));
   EXPECT_EQ(pool.shards().at(0).remaining_members().at(0).name(), "server-0");
-  EXPECT_FALSE(pool.shards(0).may_lack_writes());
+  EXPECT_FALSE(pool.shards(0).may_lack_known_writes());
   cluster_.advance_time(5min);
   EXPECT_EQ(cluster_.plan_recovery("db").value().plan_id(), plan.plan_id());
   EXPECT_EQ(read_block(first_id_), Block());
@@ -177,6 +177,78 @@ TEST_P(UnnamedHolder, BlocksTheRecoveryFromFewerLostRacksThanCopies) {
 
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutBug, UnnamedHolder, testing::Bool());
 
+// server-3 takes over the survivor's replica, and a write. Then two racks are destroyed, and server-3 only stops.
+class StoppedHolder : public testing::Test {
+ protected:
+  void miss_repair(uint32_t first_copy_count) {
+    ASSERT_OK(set_drain(cluster_, holder_));
+    PoolOptions options{.capacity_bytes = kMiB, .iops = 100, .copy_count = first_copy_count};
+    pool_id_ = cluster_.create_pool(options);
+    ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(1)));
+    cluster_.advance_time(30s);
+    SimulatedServer& survivor = cluster_.get_server(cluster_.get_pool_status(pool_id_).members(0));
+    std::erase(destroyed_names_, survivor.get_name());
+    survivor.crash();
+    cluster_.advance_time(10s);
+    ASSERT_OK(set_drain(cluster_, holder_, false));
+    options.copy_count = 3;
+    ASSERT_OK(set_target(cluster_, options));
+    cluster_.advance_time(1min);
+    ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(2)));
+    cluster_.get_gateways().front().crash();
+    holder_.crash();
+    for (const std::string& name : destroyed_names_) cluster_.get_server(name).crash();
+    survivor.start();
+    destroy_and_remove(cluster_, destroyed_names_);
+  }
+
+  void expect_write_after_the_holder_returns() {
+    holder_.start();
+    cluster_.advance_time(30s);
+    ASSERT_OK(cluster_.recover());
+    cluster_.add_gateway();
+    EXPECT_EQ(cluster_.read_block(pool_id_, 0, 1).value_or(Block()), make_block(2));
+  }
+
+  // Returns a plan that must list the removed holder, and report the loss.
+  proto::RecoveryPlan plan_without_holder() {
+    EXPECT_OK(cluster_.run_task(cluster_.get_admin().remove_servers({holder_.get_name()})));
+    proto::RecoveryPlan plan = cluster_.plan_recovery().value();
+    EXPECT_EQ(std::ranges::count(plan.lost_servers(), holder_id_, get_ref_id), 1);
+    EXPECT_TRUE(plan.pools().at(0).shards().at(0).may_lack_writes());
+    return plan;
+  }
+
+  static ServerId get_ref_id(const proto::ServerRef& server) { return get_server_id(server); }
+
+  LoadedCluster cluster_{{.rack_count = 4, .servers_per_rack = 1}};
+  SimulatedServer& holder_ = cluster_.get_server("server-3");
+  ServerId holder_id_ = get_server_id(holder_.get_instance()->get_ref());
+  Names destroyed_names_{"server-0", "server-1", "server-2"};
+  PoolId pool_id_{};
+};
+
+TEST_F(StoppedHolder, BlocksThePlanAlthoughTheSurvivorKnowsOfOnlyTwoCopies) {
+  ASSERT_NO_FATAL_FAILURE(miss_repair(2));
+  const proto::RecoveryPlan plan = cluster_.plan_recovery().value();
+  ASSERT_THAT(plan.pools(), testing::IsEmpty());
+  EXPECT_THAT(admin::check_blocked_recoveries(plan), has_error(StatusCode::kFailedPrecondition, holder_.get_name()));
+  expect_write_after_the_holder_returns();
+}
+
+TEST_F(StoppedHolder, KeepsItsWriteIfItIsRemovedAndReturnsBeforeTheConfirmation) {
+  ASSERT_NO_FATAL_FAILURE(miss_repair(3));
+  plan_without_holder();
+  expect_write_after_the_holder_returns();
+}
+
+TEST_F(StoppedHolder, IsFencedByAPlanThatReportsTheLoss) {
+  ASSERT_NO_FATAL_FAILURE(miss_repair(3));
+  ASSERT_OK(cluster_.confirm_recovery(plan_without_holder()));
+  for (const SimulatedServer& server : cluster_.get_servers())
+    EXPECT_TRUE(!server.is_serving() || server.get_instance()->get_membership().is_fenced(holder_id_));
+}
+
 TEST(RecoveryPlan, OmitsAChangeThatOnlyTheLostServersStored) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   cluster.create_pool({.capacity_bytes = 2 * kMiB, .iops = 100, .volume_bytes = kMiB});
@@ -206,7 +278,7 @@ TEST(RecoveryPlan, ReportsNoLostWritesBecauseOfAnUnrelatedRemovalInAThirdRack) {
   cluster.advance_time(10s);
   destroy_and_remove(cluster, {"server-1", "server-2", unrelated_name});
   const proto::RecoveryPlan plan = cluster.plan_recovery().value();
-  EXPECT_FALSE(plan.pools().at(0).shards().at(0).may_lack_writes());
+  EXPECT_FALSE(plan.pools().at(0).shards().at(0).may_lack_known_writes());
   ASSERT_OK(cluster.confirm_recovery(plan));
   EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
 }

@@ -22,6 +22,16 @@ void remove_and_expect_outage(LoadedCluster& cluster, PoolId pool_id, const Serv
               testing::HasSubstr("fedpool cluster recover"));
 }
 
+// The plan must list every one of `lost_names`, and report the loss in that shard.
+void expect_reported_loss(LoadedCluster& cluster, const ServerSet& lost_names, uint32_t shard_index = 0) {
+  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
+  ASSERT_EQ(plan.pools_size(), 1) << plan.DebugString();
+  const auto shard = std::ranges::find(plan.pools(0).shards(), shard_index, &proto::ShardRecovery::shard_index);
+  ASSERT_NE(shard, plan.pools(0).shards().end());
+  EXPECT_TRUE(shard->may_lack_writes());
+  EXPECT_EQ(plan.lost_servers_size(), lost_names.size());
+}
+
 TEST(LostConfig, ShardThatNoSurvivorKnowsIsPlacedAnewOnlyUnderAPlan) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1, .volume_bytes = 0});
@@ -50,11 +60,8 @@ TEST(LostConfig, ShardThatNoSurvivorKnowsIsPlacedAnewOnlyUnderAPlan) {
   former_voter->start();
   const uint64_t block_index = lost_shard.shard_index() * stripe_blocks;
   remove_and_expect_outage(cluster, pool_id, lost_names, block_index);
-  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
-  ASSERT_EQ(plan.pools_size(), 1);
-  EXPECT_EQ(std::ranges::count(plan.pools(0).shards(), lost_shard.shard_index(), &proto::ShardRecovery::shard_index),
-            1);
-  ASSERT_OK(cluster.confirm_recovery(plan));
+  expect_reported_loss(cluster, lost_names, lost_shard.shard_index());
+  ASSERT_OK(cluster.recover());
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
   EXPECT_EQ(cluster.read_block(pool_id, block_index, 1).value_or(Block()), make_block(0));
 }
@@ -81,6 +88,7 @@ TEST(LostConfig, SurvivorsOfAPartitionDoNotServeEarlierData) {
   for (SimulatedServer* server : {&replica, &standby}) cluster.get_network().reset_connections(server->get_process());
   cluster.get_network().heal(partition_id);
   remove_and_expect_outage(cluster, pool_id, lost_names);
+  expect_reported_loss(cluster, lost_names);
 }
 
 TEST(LostConfig, SurvivorThatMissedALoweredCopyCountServesNothing) {
@@ -100,6 +108,7 @@ TEST(LostConfig, SurvivorThatMissedALoweredCopyCountServesNothing) {
   cluster.get_gateways().front().crash();
   cluster.get_server("server-0").start();
   remove_and_expect_outage(cluster, pool_id, lost_names);
+  expect_reported_loss(cluster, lost_names);
   for (const std::string& name : lost_names) cluster.get_server(name).start();
   EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(2));
 }
@@ -131,6 +140,7 @@ TEST(LostConfig, IntactDirectoryPermitsNoRebuild) {
   cluster.get_gateways().front().crash();
   for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->start();
   remove_and_expect_outage(cluster, pool_id, lost_names);
+  expect_reported_loss(cluster, lost_names);
 }
 
 TEST(LostConfig, RunningGatewayUsesAShardThatIsCreatedAnew) {
@@ -143,6 +153,7 @@ TEST(LostConfig, RunningGatewayUsesAShardThatIsCreatedAnew) {
     for (const SimulatedServer* voter : list_voters(cluster, pool_id)) lost_names.insert(voter->get_name());
     for (const std::string& name : lost_names) cluster.get_server(name).crash();
     remove_and_expect_outage(cluster, pool_id, lost_names);
+    expect_reported_loss(cluster, lost_names);
     ASSERT_OK(cluster.recover());
     ASSERT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
     cluster.read_block(pool_id, 0).IgnoreError();  // The request that discovers the rebuild still uses the lost shard.
@@ -167,6 +178,7 @@ TEST(LostConfig, RemovedRackCountsAlthoughNoSurvivorSawItInThePool) {
   cluster.get_gateways().front().crash();
   cluster.get_server("server-2").start();
   remove_and_expect_outage(cluster, pool_id, lost_names);
+  expect_reported_loss(cluster, lost_names);
 }
 
 TEST(LostConfig, OutdatedRosterWithHalfOfItsVotersRemovedExcludesNoLoss) {
@@ -202,6 +214,7 @@ TEST(LostConfig, OutdatedRosterWithHalfOfItsVotersRemovedExcludesNoLoss) {
   cluster.get_gateways().front().crash();
   for (SimulatedServer* server : {&survivor, &standby}) server->start();
   remove_and_expect_outage(cluster, pool_id, lost_names, block_index);
+  expect_reported_loss(cluster, lost_names, config->shard_index());
 }
 
 enum class HolderChange { kNone, kNewRack, kEmptyDisk, kLargeRack };
@@ -246,6 +259,13 @@ TEST_P(MissedRepair, LeavesNoSurvivorThatServesEarlierData) {
   cluster.get_network().heal_all();
   cluster.advance_time(30s);
   remove_and_expect_outage(cluster, pool_id, lost_names);
+  if (GetParam() == HolderChange::kEmptyDisk) {
+    // The former disk may only be unmounted.
+    EXPECT_THAT(cluster.plan_recovery().value().pools(), testing::IsEmpty());
+    ASSERT_OK(cluster.remove_all_identities(holder.get_name()));
+    lost_names.insert(holder.get_name());
+  }
+  expect_reported_loss(cluster, lost_names);
 }
 
 INSTANTIATE_TEST_SUITE_P(Holders, MissedRepair,

@@ -14,23 +14,32 @@ def remove_servers(fleet: Fleet, *names: str) -> None:
     wait_until(lambda: fleet.cli.run("server", "remove", *names), f"the removal of {names}")
 
 
-def test_unrelated_dead_server_does_not_block_a_recovery(loopback_fleet: Fleet) -> None:
+@pytest.mark.parametrize("loses_shard_majority", [False, True])
+def test_unrelated_dead_server_blocks_a_recovery_only_if_a_shard_may_have_moved(
+    loopback_fleet: Fleet, loses_shard_majority: bool
+) -> None:
     fleet = loopback_fleet
     fleet.start_cluster(rack_count=8, servers_per_rack=3)
     export_name = fleet.create_volume("small", "1MiB", iops=100)
     fill_range(fleet.connect_volume(export_name), 1)
     pool = fleet.wait_for_healthy_pool("small")
     holders = {*pool["members"], *pool["standbys"]}
-    lost_names = sorted(pool["voters"], key=lambda name: (name in holders, name not in pool["members"]))[:4]
+    lost_names = pool["members"][:2] if loses_shard_majority else []
+    while len(set(lost_names) & set(pool["voters"])) < 4:
+        lost_names.append(min(set(pool["voters"]) - set(lost_names), key=lambda name: name in pool["members"]))
     unrelated_name = max(set(fleet.list_server_names()) - holders - set(pool["voters"]))
     fleet.kill_processes(unrelated_name, *lost_names)
     fleet.set_join_addresses(*[name for name in fleet.list_server_names() if fleet.nodes[name].is_running][:3])
     remove_servers(fleet, *lost_names)
     wait_until(lambda: "fedpool cluster recover" in fleet.cli.run("pool", "show", "small"), "the remedy in the status")
+    if loses_shard_majority:
+        result = fleet.cli.run_unchecked("cluster", "recover")
+        assert (result.returncode, f"restart or remove {unrelated_name}" in result.stderr) == (1, True), result.stderr
+        fleet.start_processes(unrelated_name)
 
     plan = recover_cluster(fleet.cli)
     assert {server["name"] for server in plan["lost_servers"]} == set(lost_names)
-    assert [server["name"] for server in plan["silent_servers"]] == [unrelated_name]
+    assert [server["name"] for server in plan["silent_servers"]] == ([] if loses_shard_majority else [unrelated_name])
     assert "Nothing to recover" in fleet.cli.run("cluster", "recover")
     fleet.wait_for_healthy_pool("small", *lost_names)
     fleet.restart_processes("gateway")
@@ -66,7 +75,7 @@ def test_recovery_keeps_the_writes_of_a_stopped_holder(loopback_fleet: Fleet, un
     fleet.start_cluster(3)
     fleet.add_server("r3s0", "r3")
     cli.run("server", "drain", "r3s0")
-    holder_id = cli.run_json("server", "show", "r3s0")["id"]
+    [holder_id] = [server["id"] for server in cli.run_json("server", "list") if server["name"] == "r3s0"]
     time.sleep(propagation_s)
     export_name = fleet.create_volume("db", "1MiB", iops=100, copies=2 if unseen_change == "raised_copies" else 3)
     assert write_blocks(fleet.connect_volume(export_name), 1, [0]) == {0: 1}

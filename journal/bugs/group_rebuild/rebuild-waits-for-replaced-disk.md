@@ -13,6 +13,6 @@ Then gossip as the source of the identity: the first test passed without the fix
 **Fix.** A new disk answers for the former identities of its server, unless a collected config names such an identity as a
 member. That disk may only be unmounted, so it must still return or be removed.
 
-**Cost.** None.
+**Later.** The same holds if the lost servers [may have moved a shard](recovery-misses-stopped-holder.md) to it. The plan then names the former disk.
 
-**Test.** `GroupRebuild.DoesNotWaitForADiskThatWasReplacedEarlier`.
+**Test.** `GroupRebuild.WaitsForADiskThatWasReplacedEarlierOnlyUntilItsRemoval`.

@@ -17,7 +17,7 @@ first replica returns as the only survivor. It does not know of D. After the rec
 
 The last three were found by reading the code for the same mistake.
 
-**Fix.** One condition: the pool's group needs a recovery, and lost servers and old disks may be a majority of a shard, or no config of it survives.
+**Fix.** One condition: the pool's group may have lost commits, and lost servers and old disks may be a majority of a shard, or no config of it survives.
 Then no fact in the surviving config counts. The plan waits for every silent disk that is not removed, lists and fences every removed
 one, and sets `may_lack_writes`. Gossip keeps only the ID of a removed server, so some are listed by that.
 
@@ -25,7 +25,8 @@ The warning now also appears after a plain loss of two of three racks, because t
 informative, `may_lack_known_writes` says whether the surviving config alone permits a loss.
 
 An unrelated dead server blocks only under that condition, where [no protocol can tell](../../../docs/internals/recovery.md#the-lost-servers-may-have-moved-the-shard)
-that it is unrelated.
+that it is unrelated. It does not after the loss of exactly half of the voters, or while each shard keeps its majority. A first version omitted
+the former case, which `HalfOfTheVoters.*` showed.
 
 The replacements of `MissedRepair.*` and `LostConfig.*` had stopped before the plan, so they no longer checked that a loss is reported. That hid the first variant.
 

@@ -25,6 +25,17 @@ ServerList list_config_voters(const GroupInspection& group) {
   return group.replicas.empty() ? ServerList() : consensus::list_voters(group.replicas.front().second.config());
 }
 
+// Whether every commit has reached a replica that has answered, and whose disk is known not to be old.
+bool has_every_commit(const GroupInspection& group) {
+  const auto is_verified = [&](ServerId server_id) {
+    return std::ranges::any_of(group.replicas, [&](const auto& entry) {
+      return get_server_id(entry.first) == server_id && !entry.second.is_recovering();
+    });
+  };
+  return !group.replicas.empty() &&
+         consensus::intersects_every_majority(group.replicas.front().second.config(), ServerId{}, is_verified);
+}
+
 bool has_damaged_blocks(const ShardQuorum& quorum, const Observations& observations) {
   return quorum
       .select_members([&](const ShardMember& member) {
@@ -60,6 +71,7 @@ class Planner {
       group.published_voters.assign(state.layout().voters().begin(), state.layout().voters().end());
     if (needs_rebuild(group) || state.needs_layout_merge()) {
       *recovery.mutable_group() = plan_group(group, {state.layout().voters().begin(), state.layout().voters().end()});
+      may_lack_commits_ = state.needs_layout_merge() || has_lost_published_majority(group) || !has_every_commit(group);
       if (!needs_rebuild(group)) recovery.mutable_group()->set_action(GroupRecovery::MERGE_LAYOUT);
       if (group.replicas.empty() && (state.layout().revision() == 0 || state.is_deleted())) {
         recovery.mutable_group()->set_action(GroupRecovery::UNREGISTER);
@@ -92,20 +104,29 @@ class Planner {
            !reports_.contains(server_id);
   }
 
+  [[nodiscard]] bool is_replaced_disk(const proto::ServerRef& server) const {
+    return std::ranges::any_of(cluster_.answered_servers,
+                               [&](const auto& entry) { return has_replaced_disk(entry.second, server); });
+  }
+
   // A new disk answers for the former identities of its server, which an outdated list may name.
   void await_unless_settled(const proto::ServerRef& server) {
-    const auto is_successor = [&](const auto& entry) { return has_replaced_disk(entry.second, server); };
     if (!cluster_.answered_servers.contains(get_server_id(server)) && !is_lost(get_server_id(server)) &&
-        std::ranges::none_of(cluster_.answered_servers, is_successor)) {
+        !is_replaced_disk(server)) {
       awaited_names_.insert(server.name());
     }
   }
 
+  [[nodiscard]] size_t count_lost(const ServerList& servers) const {
+    return std::ranges::count_if(servers, [&](const auto& server) { return is_lost(get_server_id(server)); });
+  }
+
+  [[nodiscard]] bool has_lost_published_majority(const GroupInspection& group) const {
+    return 2 * count_lost(group.published_voters) > group.published_voters.size();
+  }
+
   // Whether lost servers keep the group from electing a leader.
   [[nodiscard]] bool needs_rebuild(const GroupInspection& group) const {
-    const auto count_lost = [&](const ServerList& voters) -> size_t {
-      return std::ranges::count_if(voters, [&](const auto& voter) { return is_lost(get_server_id(voter)); });
-    };
     if (group.replicas.empty()) return count_lost(group.published_voters) > 0;
     const proto::GroupReplicaState& newest = group.replicas.front().second;
     if (newest.is_leader()) return false;
@@ -113,8 +134,7 @@ class Planner {
     const bool is_recovering =
         std::ranges::any_of(group.replicas, [](const auto& entry) { return entry.second.is_recovering(); });
     return !consensus::includes_majority(newest.config(), [&](ServerId server_id) { return !is_lost(server_id); }) ||
-           (is_recovering && count_lost(list_config_voters(group)) > 0) ||
-           2 * count_lost(group.published_voters) > group.published_voters.size();
+           (is_recovering && count_lost(list_config_voters(group)) > 0) || has_lost_published_majority(group);
   }
 
   GroupRecovery plan_group(const GroupInspection& group, ServerList other_voters) {
@@ -167,7 +187,7 @@ class Planner {
     shard.set_may_lack_known_writes(history.may_be_only_holders(lost | removed | old_disks));
     // A majority of the voters and a majority of the shard can change its config, unseen by all other servers.
     const bool may_have_moved =
-        recovery.has_group() && history.may_be_majority(lost | removed | old_disks | select_rolled_back(quorum));
+        may_lack_commits_ && history.may_be_majority(lost | removed | old_disks | select_rolled_back(quorum));
     may_have_unnamed_holders_ |= may_have_moved;
     shard.set_may_lack_writes(shard.may_lack_known_writes() || may_have_moved);
     for (size_t index = 0; index < quorum.get_members().size(); ++index) {
@@ -206,7 +226,10 @@ class Planner {
   // copy count and racks cannot exclude that, because they may be outdated too.
   void plan_unnamed_holders() {
     for (const proto::ServerRef& server : cluster_.silent_servers) {
-      if (!is_lost(get_server_id(server))) awaited_names_.insert(server.name());
+      if (is_lost(get_server_id(server))) continue;
+      awaited_names_.insert(is_replaced_disk(server)
+                                ? fmt::format("{} (former disk {})", server.name(), format_server_id(server))
+                                : server.name());
     }
     for (const auto& [server_id, server] : cluster_.unfenced_servers) {
       if (is_lost(server_id)) lost_servers_.emplace(server_id, server);
@@ -235,6 +258,7 @@ class Planner {
   Observations observations_;
   ServerMap lost_servers_;
   std::set<std::string> awaited_names_;
+  bool may_lack_commits_ = false;
   bool may_have_unnamed_holders_ = false;
 };
 
@@ -246,8 +270,7 @@ uint64_t compute_plan_id(const proto::RecoveryPlan& plan) {
     for (const proto::VolumeStatus& volume : pool.volumes()) contents += volume.SerializeAsString();
     contents += fmt::to_string(fmt::join(pool.credential_identities(), " "));
     for (const proto::ShardRecovery& shard : pool.shards())
-      contents +=
-          fmt::format(" {} {} {}", shard.converged_number(), shard.may_lack_writes(), shard.may_lack_known_writes());
+      contents += fmt::format(" {} {}", shard.converged_number(), shard.may_lack_known_writes());
   }
   const std::string scope = reduce_to_scope(plan).SerializeAsString();
   return std::max<uint64_t>(1, uint64_t{compute_crc32c(to_bytes(scope))} << 32 | compute_crc32c(to_bytes(contents)));
@@ -261,7 +284,9 @@ bool is_pool_covered(const proto::PoolRecovery& pool, const proto::PoolRecovery&
   if (is_unregistered(pool) && pool.is_deleted()) return true;
   return (!pool.has_group() || confirmed.has_group()) && is_unregistered(pool) == is_unregistered(confirmed) &&
          std::ranges::all_of(pool.shards(), [&](const proto::ShardRecovery& shard) {
-           return std::ranges::count(confirmed.shards(), shard.shard_index(), &proto::ShardRecovery::shard_index) > 0;
+           const auto listed =
+               std::ranges::find(confirmed.shards(), shard.shard_index(), &proto::ShardRecovery::shard_index);
+           return listed != confirmed.shards().end() && (listed->may_lack_writes() || !shard.may_lack_writes());
          });
 }
 
@@ -339,7 +364,11 @@ proto::RecoveryPlan reduce_to_scope(const proto::RecoveryPlan& plan) {
     proto::PoolRecovery& entry = *scope.add_pools();
     entry.set_pool_id(pool.pool_id());
     if (pool.has_group()) entry.mutable_group()->set_action(pool.group().action());
-    for (const proto::ShardRecovery& shard : pool.shards()) entry.add_shards()->set_shard_index(shard.shard_index());
+    for (const proto::ShardRecovery& shard : pool.shards()) {
+      proto::ShardRecovery& shard_entry = *entry.add_shards();
+      shard_entry.set_shard_index(shard.shard_index());
+      shard_entry.set_may_lack_writes(shard.may_lack_writes());
+    }
   }
   return scope;
 }

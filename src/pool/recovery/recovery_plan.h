@@ -50,7 +50,7 @@ std::vector<proto::ServerRef> list_named_servers(const ClusterInspection& cluste
 
 proto::RecoveryPlan plan_recovery(const ClusterInspection& cluster);
 
-// Whether `confirmed` lists every server, group and shard that `plan` lists.
+// Whether `confirmed` lists every server, group, shard and possible loss of writes that `plan` lists.
 bool is_plan_covered(const proto::RecoveryPlan& plan, const proto::RecoveryPlan& confirmed);
 
 // Returns `plan` with only the fields that is_plan_covered() reads, and its plan_id.

@@ -42,7 +42,7 @@ class GroupRebuild : public testing::Test {
   SimulatedServer& survivor_ = cluster_.get_plain_member(pool_id_);
 };
 
-TEST_F(GroupRebuild, DoesNotWaitForADiskThatWasReplacedEarlier) {
+TEST_F(GroupRebuild, WaitsForADiskThatWasReplacedEarlierOnlyUntilItsRemoval) {
   const auto find_standby_name = [&] {
     const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
     for (const proto::ShardMember& standby : config.standbys()) {
@@ -61,7 +61,12 @@ TEST_F(GroupRebuild, DoesNotWaitForADiskThatWasReplacedEarlier) {
   ASSERT_TRUE(cluster_.wait_until(is_replaced, 5min));
   ASSERT_TRUE(wait_for_convergence());
   server.start();
-  expect_recovery(destroy_other_racks(survivor_));
+  const std::vector<std::string> destroyed_names = destroy_other_racks(survivor_);
+  cluster_.advance_time(10s);
+  // The destroyed racks may have moved the shard to that disk, which may only be unmounted.
+  EXPECT_THAT(remove_and_recover(cluster_, destroyed_names),
+              has_error(absl::StatusCode::kFailedPrecondition, server.get_name() + " (former disk"));
+  expect_recovery({server.get_name()});
 }
 
 TEST_F(GroupRebuild, SurvivorRemembersAConvergenceShortlyBeforeItsCrash) {

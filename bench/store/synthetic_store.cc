@@ -60,7 +60,7 @@ class ObjectWriter {
 
   // The extents fill the start of the data region.
   void finish_index(uint64_t object_count) {
-    const auto block_count = static_cast<uint32_t>(object_count * extent_count_ * extent_blocks_);
+    const uint64_t block_count = object_count * extent_count_ * extent_blocks_;
     used_blocks_.set_blocks({geometry_.data.address, block_count}, /*is_used=*/true);
     for (uint64_t index = 0; index < used_blocks_.get_chunk_count(); ++index)
       load_record(used_blocks_.get_chunk(index));

@@ -21,8 +21,7 @@ std::vector<BlockRun> plan_requests(std::span<const BlockRun> runs) {
   for (const BlockRun run : requests) {
     if (request_count > 0) {
       BlockRun& last = requests[request_count - 1];
-      const BlockRun joined{last.address,
-                            static_cast<uint32_t>(std::max(last.get_end(), run.get_end()) - last.address)};
+      const BlockRun joined{last.address, std::max(last.get_end(), run.get_end()) - last.address};
       if (count_run_units(joined) <= count_run_units(last) + count_run_units(run)) {
         last = joined;
         continue;

@@ -29,7 +29,7 @@ Status make_no_space_error() {
 std::array<BlockRun, 2> locate_old_checkpoint(const Superblock& old, size_t region_index) {
   BlockRun region = compute_geometry(old.device_bytes, old.format_version).checkpoints[region_index];
   const BlockRun records = region.remove_prefix(divide_rounding_up(old.checkpoint.byte_count, kBlockBytes));
-  const uint32_t parity_blocks =
+  const uint64_t parity_blocks =
       ParityGroup::kParityBlocks * divide_rounding_up(records.block_count, ParityGroup::kMaxDataBlocks);
   region.remove_prefix(region.block_count - std::min(region.block_count, parity_blocks));
   return {records, region};
@@ -58,7 +58,7 @@ FreeSpaceMap find_unused_page_blocks(BlockRun page_region, const Superblock& old
     const BlockRange used =
         BlockRange{run.address, run.get_end()}.intersect({page_region.address, page_region.get_end()});
     if (used.empty() || FEDPOOL_PLANTED_BUG("migration.overwrite_checkpoint")) continue;
-    page_space.take_prefix({static_cast<BlockAddress>(used.begin), static_cast<uint32_t>(used.size())}, UINT32_MAX);
+    page_space.take_prefix({used.begin, used.size()}, used.size());
   }
   return page_space;
 }

@@ -46,7 +46,7 @@ Task<Result<Buffer>> RecoveryDevice::read_block(uint64_t offset) {
     Result<Buffer> block = co_await device_.read(offset, kBlockBytes);
     if (block.ok()) co_return block;
     const Result<std::optional<Buffer>> retried =
-        co_await retry_read(device_, {static_cast<BlockAddress>(offset / kBlockBytes), 1}, block.status());
+        co_await retry_read(device_, {offset / kBlockBytes, 1}, block.status());
     if (retried.ok() && *retried) co_return **retried;
     if (!retried.ok() || unreadable_offsets_.size() >= kMaxUnreadableBlocks) co_return block;
     FEDPOOL_COVER("store.unreadable_block");

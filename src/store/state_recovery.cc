@@ -30,7 +30,7 @@ Task<Result<std::unique_ptr<StoreState>>> recover_state(Scheduler& scheduler, De
   RecoveryDevice device(backing_device);
   // A killed process may have left writes in the device's volatile cache.
   FEDPOOL_CO_RETURN_IF_ERROR(co_await device.sync());
-  const bool is_converted = superblock.format_version < kFormatVersion;
+  const bool is_converted = superblock.format_version < kMinPagedFormatVersion;
   if (is_converted) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await convert_format(scheduler, device, superblock));
     malloc_trim(0);  // The conversion ignores `memory_limit_bytes`.

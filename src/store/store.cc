@@ -208,6 +208,7 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   // The new key invalidates whatever the previous run wrote past the end of its journal.
   runtime.fill_secure_random(superblock.journal_key);
   if ((superblock.required_features & kKeyedChecksumsFeature) == 0) superblock.checksum_key = superblock.journal_key;
+  superblock.format_version = kFormatVersion;
   superblock.required_features = kSupportedFeatures;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device, superblock));
   co_return std::make_unique<DeviceStore>(runtime, device, superblock, !existing->has_value(), *std::move(state),

@@ -12,7 +12,7 @@
 namespace fedpool::store {
 
 inline constexpr uint64_t kMinDeviceBytes = 4 * kMiB;
-inline constexpr uint64_t kMaxDeviceBytes = 16 * kTiB - kMiB;
+inline constexpr uint64_t kMaxDeviceBytes = 256 * kTiB;
 
 uint64_t get_min_memory_bytes(uint64_t device_bytes);
 

@@ -26,7 +26,7 @@ bool is_cold(uint64_t block_count, uint64_t age, uint64_t cold_age) {
 void distribute_runs(RunList runs, std::span<WriteRecord* const> writes) {
   auto* run = runs.begin();
   for (WriteRecord* write : writes) {
-    for (uint32_t remaining = write->runs.empty() ? write->blocks.size() : 0; remaining > 0;) {
+    for (uint64_t remaining = write->runs.empty() ? write->blocks.size() : 0; remaining > 0;) {
       write->runs.push_back(run->remove_prefix(remaining));
       if (run->block_count == 0) ++run;
       remaining -= write->runs.back().block_count;
@@ -57,7 +57,7 @@ BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> write
   }
 
   AgeList previous_ages;
-  uint32_t hot_block_count = 0;
+  uint64_t hot_block_count = 0;
   for (WriteRecord* write : writes) {
     if (ages_ && is_cold(write->blocks.size(), append_previous_ages(*write, previous_ages), cold_age)) {
       write->runs = allocate_cold_runs(write->blocks.size());
@@ -102,7 +102,7 @@ double BlockAllocator::compute_adjacent_share() const {
          static_cast<double>(free_space_.get_free_block_count() + tail_areas_.get_block_count() + 1);
 }
 
-std::optional<BlockRun> BlockAllocator::allocate_shortest_run(uint32_t min_blocks, uint32_t max_blocks) {
+std::optional<BlockRun> BlockAllocator::allocate_shortest_run(uint64_t min_blocks, uint64_t max_blocks) {
   const std::optional<BlockRun> run = free_space_.find_shortest_run(min_blocks);
   return run ? std::optional(free_space_.take_prefix(*run, max_blocks)) : std::nullopt;
 }
@@ -110,7 +110,7 @@ std::optional<BlockRun> BlockAllocator::allocate_shortest_run(uint32_t min_block
 uint64_t BlockAllocator::append_previous_ages(const WriteRecord& write, AgeList& ages) const {
   auto* const first = ages.insert(ages.end(), write.blocks.size(), WriteAges::kMaxAge);
   for (const StoredExtent& extent : write.previous) {
-    for (uint32_t index = 0; index < extent.get_run().block_count; ++index) {
+    for (uint64_t index = 0; index < extent.get_run().block_count; ++index) {
       first[extent.blocks.begin - write.blocks.begin + index] = ages_->get_age(extent.address + index);
     }
   }
@@ -126,7 +126,7 @@ void BlockAllocator::record_ages(std::span<WriteRecord* const> writes, const Age
   }
 }
 
-RunList BlockAllocator::allocate_cold_runs(uint32_t block_count) {
+RunList BlockAllocator::allocate_cold_runs(uint64_t block_count) {
   RunList runs;
   for (; block_count > 0; block_count -= runs.back().block_count) {
     runs.push_back(free_space_.take_prefix(*free_space_.find_first_run(1), block_count));
@@ -134,7 +134,7 @@ RunList BlockAllocator::allocate_cold_runs(uint32_t block_count) {
   return runs;
 }
 
-RunList BlockAllocator::allocate_new_data_runs(uint32_t block_count) {
+RunList BlockAllocator::allocate_new_data_runs(uint64_t block_count) {
   RunList runs;
   for (; block_count > 0; block_count -= runs.back().block_count) {
     const std::optional<BlockRun> isolated =
@@ -145,15 +145,15 @@ RunList BlockAllocator::allocate_new_data_runs(uint32_t block_count) {
   return runs;
 }
 
-std::optional<BlockRun> BlockAllocator::allocate_inline_run(uint32_t block_count) {
+std::optional<BlockRun> BlockAllocator::allocate_inline_run(uint64_t block_count) {
   if (const std::optional<BlockRun> run = tail_areas_.allocate_run(block_count)) return run;
   // With a second request in either case, a tail slot is better, because it announces new areas.
-  const uint32_t area_blocks = tail_areas_.get_max_run_blocks();
+  const uint64_t area_blocks = tail_areas_.get_max_run_blocks();
   if (area_blocks == 0 || free_space_.find_shortest_run(std::min(block_count, area_blocks + 2))) return std::nullopt;
   return tail_areas_.allocate_run(area_blocks);
 }
 
-BlockAddress BlockAllocator::allocate_hot_runs(uint32_t block_count, RunList& runs) {
+BlockAddress BlockAllocator::allocate_hot_runs(uint64_t block_count, RunList& runs) {
   if (block_count == 0) return kNoAddress;
   const std::optional<BlockRun> inline_run = allocate_inline_run(block_count);
   free_space_.take_fewest_runs(block_count - (inline_run ? inline_run->block_count : 0), runs);

@@ -47,8 +47,8 @@ class BlockAllocator {
   [[nodiscard]] bool is_fragmented(BlockRun zone) const { return free_space_.is_fragmented(zone); }
   [[nodiscard]] uint64_t get_block_count() const { return geometry_.data.block_count; }
   void withhold_zone(BlockRun zone) { free_space_.withhold_zone(zone); }
-  bool has_free_run(uint32_t min_blocks) { return free_space_.find_shortest_run(min_blocks).has_value(); }
-  std::optional<BlockRun> allocate_shortest_run(uint32_t min_blocks, uint32_t max_blocks);
+  bool has_free_run(uint64_t min_blocks) { return free_space_.find_shortest_run(min_blocks).has_value(); }
+  std::optional<BlockRun> allocate_shortest_run(uint64_t min_blocks, uint64_t max_blocks);
 
  private:
   using AgeList = absl::InlinedVector<uint8_t, kMaxTransferBlocks>;
@@ -56,12 +56,12 @@ class BlockAllocator {
   // Appends the age of each block that `write` replaces, and returns their mean.
   uint64_t append_previous_ages(const WriteRecord& write, AgeList& ages) const;
   void record_ages(std::span<WriteRecord* const> writes, const AgeList& previous_ages);
-  RunList allocate_cold_runs(uint32_t block_count);
-  RunList allocate_new_data_runs(uint32_t block_count);
+  RunList allocate_cold_runs(uint64_t block_count);
+  RunList allocate_new_data_runs(uint64_t block_count);
   // Returns the address for an inline tail, or kNoAddress.
-  BlockAddress allocate_hot_runs(uint32_t block_count, RunList& runs);
+  BlockAddress allocate_hot_runs(uint64_t block_count, RunList& runs);
   // Allocates the last blocks of `block_count` in a tail area, if that saves a request.
-  std::optional<BlockRun> allocate_inline_run(uint32_t block_count);
+  std::optional<BlockRun> allocate_inline_run(uint64_t block_count);
 
   const Geometry& geometry_;
   const StoreOptions& options_;

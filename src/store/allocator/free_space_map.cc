@@ -24,10 +24,10 @@ std::array<uint64_t, kWordCount> shift_right(const std::array<uint64_t, kWordCou
 }  // namespace
 
 // Takes one step per class instead of one per run.
-uint32_t FreeSpaceMap::Group::compute_class_mask() const {
-  const uint32_t block_count = std::transform_reduce(free_bits.begin(), free_bits.end(), 0, std::plus(),
+uint64_t FreeSpaceMap::Group::compute_class_mask() const {
+  const uint64_t block_count = std::transform_reduce(free_bits.begin(), free_bits.end(), 0, std::plus(),
                                                      [](uint64_t word) { return std::popcount(word); });
-  uint32_t mask = block_count > 0 && block_count <= kMaxDenseFreeBlocks ? 1U << kDenseClass : 0;
+  uint64_t mask = block_count > 0 && block_count <= kMaxDenseFreeBlocks ? 1U << kDenseClass : 0;
   // The offsets at which kClassLengths[class_index] free blocks start.
   auto starts = free_bits;
   for (size_t class_index = 0; class_index + 1 < kClassLengths.size(); ++class_index) {
@@ -46,7 +46,7 @@ uint32_t FreeSpaceMap::Group::compute_class_mask() const {
   return mask | 1U << (kClassLengths.size() - 1);
 }
 
-uint32_t FreeSpaceMap::Group::find_next_bit(uint32_t offset, bool is_free) const {
+uint64_t FreeSpaceMap::Group::find_next_bit(uint64_t offset, bool is_free) const {
   for (; offset < kGroupBlocks; offset += 64 - offset % 64) {
     const uint64_t word = (is_free ? free_bits[offset / 64] : ~free_bits[offset / 64]) >> (offset % 64);
     if (word != 0) return offset + std::countr_zero(word);
@@ -54,12 +54,12 @@ uint32_t FreeSpaceMap::Group::find_next_bit(uint32_t offset, bool is_free) const
   return kGroupBlocks;
 }
 
-BlockRun FreeSpaceMap::Group::find_next_run(uint32_t offset) const {
-  const uint32_t begin = find_next_bit(offset, true);
+BlockRun FreeSpaceMap::Group::find_next_run(uint64_t offset) const {
+  const uint64_t begin = find_next_bit(offset, true);
   return {begin, find_next_bit(begin, false) - begin};
 }
 
-size_t FreeSpaceMap::get_class(uint32_t block_count) {
+size_t FreeSpaceMap::get_class(uint64_t block_count) {
   static constexpr auto kClassByLength = [] {
     std::array<uint8_t, kGroupBlocks + 1> classes{};
     for (size_t length = 1; length <= kGroupBlocks; ++length) {
@@ -83,7 +83,7 @@ FreeSpaceMap::FreeSpaceMap(BlockRun region, const BlockBitmap& used_blocks) : Fr
 
 // `mask` applies to the word that holds `offset`.
 void FreeSpaceMap::flip_bits(uint64_t offset, uint64_t mask) {
-  const uint32_t group_index = offset / kGroupBlocks;
+  const uint64_t group_index = offset / kGroupBlocks;
   uint64_t& word = groups_[group_index].free_bits[offset % kGroupBlocks / 64];
   const Counts change{static_cast<uint64_t>(std::popcount(word ^ mask) - std::popcount(word)),
                       static_cast<uint64_t>(count_runs(word ^ mask) - count_runs(word))};
@@ -107,20 +107,20 @@ bool FreeSpaceMap::set_blocks(BlockRun run, bool is_free) {
   return true;
 }
 
-void FreeSpaceMap::mark_dirty(uint32_t group_index) {
+void FreeSpaceMap::mark_dirty(uint64_t group_index) {
   if (groups_[group_index].is_dirty) return;
   if (dirty_groups_.size() == kMaxDirtyGroups) classify_dirty_groups();
   groups_[group_index].is_dirty = true;
   dirty_groups_.push_back(group_index);
 }
 
-bool FreeSpaceMap::is_withheld(uint32_t group_index) const {
+bool FreeSpaceMap::is_withheld(uint64_t group_index) const {
   return withheld_zone_.contains({region_.address + group_index * kGroupBlocks, 1});
 }
 
-std::pair<uint32_t, uint32_t> FreeSpaceMap::find_groups(BlockRun zone) const {
+std::pair<uint64_t, uint64_t> FreeSpaceMap::find_groups(BlockRun zone) const {
   if (zone.block_count == 0) return {};
-  const auto to_index = [&](uint64_t address) -> uint32_t {
+  const auto to_index = [&](uint64_t address) -> uint64_t {
     return std::min<uint64_t>(groups_.size(), divide_rounding_up(address - region_.address, kGroupBlocks));
   };
   return {to_index(zone.address), to_index(zone.get_end())};
@@ -150,7 +150,7 @@ void FreeSpaceMap::withhold_zone(BlockRun zone) {
 }
 
 BlockRun FreeSpaceMap::take_next_zone() {
-  const uint32_t max_blocks = round_up(std::max(run_count_ / 2, free_block_count_ / 4) + 1, kGroupBlocks);
+  const uint64_t max_blocks = round_up(std::max(run_count_ / 2, free_block_count_ / 4) + 1, kGroupBlocks);
   const BlockRun zone{region_.address + next_zone_offset_,
                       std::min(max_blocks, region_.block_count - next_zone_offset_)};
   next_zone_offset_ = (next_zone_offset_ + zone.block_count) % region_.block_count;
@@ -166,8 +166,8 @@ bool FreeSpaceMap::add_group() {
   if (offset >= region_.block_count) return false;
   if (groups_.size() % kSectionGroups == 0) section_counts_.emplace_back();
   groups_.emplace_back();
-  const uint32_t block_count = std::min<uint64_t>(kGroupBlocks, region_.block_count - offset);
-  return set_blocks({static_cast<BlockAddress>(region_.address + offset), block_count}, true);
+  const uint64_t block_count = std::min<uint64_t>(kGroupBlocks, region_.block_count - offset);
+  return set_blocks({region_.address + offset, block_count}, true);
 }
 
 bool FreeSpaceMap::add_groups(uint64_t end_address) {
@@ -189,10 +189,10 @@ void FreeSpaceMap::mark_free(BlockRun run) {
 }
 
 void FreeSpaceMap::classify_dirty_groups() {
-  for (const uint32_t group_index : dirty_groups_) {
+  for (const uint64_t group_index : dirty_groups_) {
     Group& group = groups_[group_index];
-    const uint32_t class_mask = group.compute_class_mask();
-    for (uint32_t changes = class_mask ^ group.class_mask; changes != 0; changes &= changes - 1) {
+    const uint64_t class_mask = group.compute_class_mask();
+    for (uint64_t changes = class_mask ^ group.class_mask; changes != 0; changes &= changes - 1) {
       const int class_index = std::countr_zero(changes);
       if ((class_mask >> class_index & 1) != 0) {
         groups_by_class_[class_index].insert(group_index);
@@ -207,12 +207,12 @@ void FreeSpaceMap::classify_dirty_groups() {
 }
 
 // Searches only the first group of the class that is not withheld.
-std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint32_t min_blocks) const {
+std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint64_t min_blocks) const {
   const IndexSet& group_indices = groups_by_class_[class_index];
-  std::optional<uint32_t> first = group_indices.find_next(0);
+  std::optional<uint64_t> first = group_indices.find_next(0);
   if (first && is_withheld(*first)) first = group_indices.find_next(find_groups(withheld_zone_).second);
   if (!first) return std::nullopt;
-  const uint32_t group_index = *first;
+  const uint64_t group_index = *first;
   const Group& group = groups_[group_index];
   for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
     if (run.block_count >= min_blocks && (class_index == kDenseClass || get_class(run.block_count) == class_index)) {
@@ -222,7 +222,7 @@ std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint
   return std::nullopt;
 }
 
-std::optional<BlockRun> FreeSpaceMap::find_shortest_run(uint32_t min_blocks) {
+std::optional<BlockRun> FreeSpaceMap::find_shortest_run(uint64_t min_blocks) {
   if (min_blocks > kGroupBlocks) return std::nullopt;
   do {
     classify_dirty_groups();
@@ -233,20 +233,20 @@ std::optional<BlockRun> FreeSpaceMap::find_shortest_run(uint32_t min_blocks) {
   return std::nullopt;
 }
 
-BlockRun FreeSpaceMap::take_prefix(BlockRun run, uint32_t max_blocks) {
+BlockRun FreeSpaceMap::take_prefix(BlockRun run, uint64_t max_blocks) {
   run.block_count = std::min(run.block_count, max_blocks);
   FEDPOOL_CHECK(mark_used(run), "address={} block_count={} is in use", run.address, run.block_count);
   return run;
 }
 
-void FreeSpaceMap::take_fewest_runs(uint32_t block_count, RunList& runs) {
+void FreeSpaceMap::take_fewest_runs(uint64_t block_count, RunList& runs) {
   for (; block_count > 0; block_count -= runs.back().block_count) {
     const std::optional<BlockRun> whole = find_shortest_run(block_count);
     runs.push_back(take_prefix(whole ? *whole : find_longest_run(), block_count));
   }
 }
 
-std::optional<BlockRun> FreeSpaceMap::find_first_run(uint32_t min_blocks) {
+std::optional<BlockRun> FreeSpaceMap::find_first_run(uint64_t min_blocks) {
   std::optional<BlockRun> first = find_shortest_run(min_blocks);
   for (size_t class_index = get_class(min_blocks); first && class_index < kClassLengths.size(); ++class_index) {
     first = std::min(*first, find_run_in_class(class_index, min_blocks).value_or(*first));

@@ -14,7 +14,7 @@ namespace fedpool::store {
 // run never crosses a group boundary. Memory is proportional to the highest address ever used.
 class FreeSpaceMap {
  public:
-  static constexpr uint32_t kGroupBlocks = 256;
+  static constexpr uint64_t kGroupBlocks = 256;
 
   // Initially all of `region` is free.
   explicit FreeSpaceMap(BlockRun region) : region_(region), free_block_count_(region.block_count) {}
@@ -25,17 +25,17 @@ class FreeSpaceMap {
   void mark_free(BlockRun run);
 
   // Returns a maximal free run of at least `min_blocks`, and otherwise about as short as possible.
-  std::optional<BlockRun> find_shortest_run(uint32_t min_blocks);
+  std::optional<BlockRun> find_shortest_run(uint64_t min_blocks);
   // Returns a maximal free run that is about as long as possible. A block must be free.
   BlockRun find_longest_run();
   // Returns the maximal free run of at least `min_blocks` with about the lowest address.
-  std::optional<BlockRun> find_first_run(uint32_t min_blocks);
+  std::optional<BlockRun> find_first_run(uint64_t min_blocks);
   // Returns a maximal free run in a group that has few free blocks.
   std::optional<BlockRun> find_run_in_dense_group();
   // Marks the first `max_blocks` at most of the free `run` as used, and returns them.
-  BlockRun take_prefix(BlockRun run, uint32_t max_blocks);
+  BlockRun take_prefix(BlockRun run, uint64_t max_blocks);
   // Marks `block_count` free blocks as used, and appends them to `runs`.
-  void take_fewest_runs(uint32_t block_count, RunList& runs);
+  void take_fewest_runs(uint64_t block_count, RunList& runs);
 
   // Excludes the free blocks of `zone`, which consists of whole groups, from searches and counts. Replaces the last
   // zone.
@@ -58,8 +58,8 @@ class FreeSpaceMap {
   static constexpr std::array<uint16_t, 14> kClassLengths{1, 2, 3, 4, 5, 6, 9, 13, 17, 25, 33, 64, 128, kGroupBlocks};
   // Lists the groups with 1 to kMaxDenseFreeBlocks free blocks.
   static constexpr size_t kDenseClass = kClassLengths.size();
-  static constexpr uint32_t kMaxDenseFreeBlocks = 48;
-  static constexpr uint32_t kSectionGroups = 256;
+  static constexpr uint64_t kMaxDenseFreeBlocks = 48;
+  static constexpr uint64_t kSectionGroups = 256;
   // Bounds the work that a search finds undone.
   static constexpr size_t kMaxDirtyGroups = 64;
 
@@ -69,9 +69,9 @@ class FreeSpaceMap {
     bool is_dirty = false;
 
     // Returns the first maximal free run at or after `offset`, in offsets within the group; empty if there is none.
-    [[nodiscard]] BlockRun find_next_run(uint32_t offset) const;
-    [[nodiscard]] uint32_t find_next_bit(uint32_t offset, bool is_free) const;
-    [[nodiscard]] uint32_t compute_class_mask() const;
+    [[nodiscard]] BlockRun find_next_run(uint64_t offset) const;
+    [[nodiscard]] uint64_t find_next_bit(uint64_t offset, bool is_free) const;
+    [[nodiscard]] uint64_t compute_class_mask() const;
   };
 
   struct Counts {
@@ -84,12 +84,12 @@ class FreeSpaceMap {
     }
   };
 
-  [[nodiscard]] bool is_withheld(uint32_t group_index) const;
+  [[nodiscard]] bool is_withheld(uint64_t group_index) const;
   // Returns the first and the end index of the groups in `zone` that exist so far.
-  [[nodiscard]] std::pair<uint32_t, uint32_t> find_groups(BlockRun zone) const;
+  [[nodiscard]] std::pair<uint64_t, uint64_t> find_groups(BlockRun zone) const;
   [[nodiscard]] Counts count_free_space(BlockRun zone) const;
-  void mark_dirty(uint32_t group_index);
-  static size_t get_class(uint32_t block_count);
+  void mark_dirty(uint64_t group_index);
+  static size_t get_class(uint64_t block_count);
   void flip_bits(uint64_t offset, uint64_t mask);
   // Returns false if a block was already in that state.
   bool set_blocks(BlockRun run, bool is_free);
@@ -98,14 +98,14 @@ class FreeSpaceMap {
   // Returns false if `end_address` is beyond the region.
   bool add_groups(uint64_t end_address);
   void classify_dirty_groups();
-  [[nodiscard]] std::optional<BlockRun> find_run_in_class(size_t class_index, uint32_t min_blocks) const;
+  [[nodiscard]] std::optional<BlockRun> find_run_in_class(size_t class_index, uint64_t min_blocks) const;
 
   BlockRun region_;
   uint64_t free_block_count_;
   uint64_t run_count_ = 0;  // Counts a run once in each bitmap word.
   BlockRun withheld_zone_;
   Counts withheld_;
-  uint32_t next_zone_offset_ = 0;
+  uint64_t next_zone_offset_ = 0;
   std::deque<Group> groups_;
   std::vector<Counts> section_counts_;  // For each kSectionGroups groups.
   std::vector<uint32_t> dirty_groups_;

@@ -8,7 +8,7 @@
 
 namespace fedpool::store {
 
-// An ordered set of integers below 2^24, as a tree of bitmaps. Memory is proportional to the highest one.
+// An ordered set of integers below 2^30, as a tree of bitmaps. Memory is proportional to the highest one.
 class IndexSet {
  public:
   void insert(uint32_t index) {
@@ -44,7 +44,7 @@ class IndexSet {
 
  private:
   // A bit above level 0 tells whether the word with its index in the level below is nonzero.
-  std::array<std::vector<uint64_t>, 4> levels_;
+  std::array<std::vector<uint64_t>, 5> levels_;
 };
 
 }  // namespace fedpool::store

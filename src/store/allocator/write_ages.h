@@ -12,7 +12,7 @@ class WriteAges {
   static constexpr uint8_t kMaxAge = UINT8_MAX;
 
   // Every age starts at kMaxAge. Addresses that are equal modulo `address_count` share an age.
-  explicit WriteAges(uint32_t address_count)
+  explicit WriteAges(uint64_t address_count)
       : address_count_(address_count), complements_(make_zeroed_array<uint8_t>(address_count)) {}
 
   [[nodiscard]] uint8_t get_age(BlockAddress address) const { return kMaxAge - complements_[address % address_count_]; }
@@ -33,7 +33,7 @@ class WriteAges {
   // Writing the whole device once adds this to every age.
   static constexpr int kIncrementsPerWrite = 8;
 
-  uint32_t address_count_;
+  uint64_t address_count_;
   // kMaxAge minus the age, so that the kernel initializes the pages of a large table on demand.
   ZeroedArray<uint8_t> complements_;
   uint64_t sweep_address_ = 0;

@@ -76,7 +76,11 @@ void CheckpointEncoder::encode_leaves(const LeafDirectory::SlotList& slots) {
 
 bool CheckpointEncoder::encode_next_bitmap_chunk() {
   if (next_chunk_index_ == chunk_count_) return false;
-  encode_record(state_.index.get_used_blocks().get_chunk(next_chunk_index_++), pending_);
+  // Chunks without a used block may be omitted. Keeping a few bounds the time for one piece.
+  constexpr uint64_t kEmptyChunkInterval = 64;
+  const BitmapRecord chunk = state_.index.get_used_blocks().get_chunk(next_chunk_index_++);
+  if (chunk.chunk_index % kEmptyChunkInterval == 0 || chunk.words != BitmapRecord{}.words)
+    encode_record(chunk, pending_);
   return true;
 }
 

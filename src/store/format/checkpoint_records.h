@@ -51,7 +51,7 @@ struct BitmapRecord {
   static constexpr uint64_t kMaxEncodedBytes = kWordCount * sizeof(uint64_t) + 16;
 
   uint64_t chunk_index = 0;
-  std::array<uint64_t, kWordCount> words;
+  std::array<uint64_t, kWordCount> words{};
 };
 
 // In format versions 1 to 3: the next extents of an object.

@@ -24,15 +24,16 @@ void replace_values(std::vector<Value>& values, size_t offset, size_t count, std
 
 ExtentBuffer::Entry ExtentBuffer::Entry::from_extent(const StoredExtent& extent) {
   return {.begin = static_cast<uint32_t>(extent.blocks.begin),
-          .address_or_last = extent.has_data() ? extent.address : static_cast<uint32_t>(extent.blocks.end - 1),
+          .address_or_last = static_cast<uint32_t>(extent.has_data() ? extent.address : extent.blocks.end - 1),
           .epoch = extent.version.epoch,
           .sequence = extent.version.sequence,
+          .address_high_bits = extent.address >> 32,
           .data_block_count = extent.get_run().block_count};
 }
 
 StoredExtent ExtentBuffer::Entry::to_extent(const uint8_t* checksum_bytes) const {
   if (data_block_count == 0) return {{begin, get_end()}, {epoch, sequence}};
-  return {{begin, get_end()}, {epoch, sequence}, address_or_last, checksum_bytes};
+  return {{begin, get_end()}, {epoch, sequence}, uint64_t{address_high_bits} << 32 | address_or_last, checksum_bytes};
 }
 
 ExtentBuffer::ExtentBuffer(std::span<const StoredExtent> extents) : entries_(extents.size()) {

@@ -32,9 +32,10 @@ class ExtentBuffer {
  private:
   struct Entry {
     uint32_t begin;
-    uint32_t address_or_last;  // Without data, the index of the last block.
+    uint32_t address_or_last;  // The low bits of the address. Without data, the index of the last block.
     uint64_t epoch;
-    uint64_t sequence : 48;
+    uint64_t sequence : 40;
+    uint64_t address_high_bits : 8;
     uint64_t data_block_count : 16;
 
     static Entry from_extent(const StoredExtent& extent);

@@ -115,7 +115,7 @@ ExtentPage ExtentPage::encode(std::span<const StoredExtent> extents) {
 }
 
 std::optional<ExtentPage> ExtentPage::decode(ByteSpan bytes, BlockRun data_region) {
-  constexpr std::array<uint8_t, kColumnCount> kMaxColumnBytes{4, 4, 4, 5, 2, 4};
+  constexpr std::array<uint8_t, kColumnCount> kMaxColumnBytes{4, 4, 5, 5, 2, 4};
   Header header;
   if (bytes.size() < sizeof(header)) return std::nullopt;
   std::memcpy(&header, bytes.data(), sizeof(header));
@@ -141,7 +141,7 @@ bool ExtentPage::has_valid_rows(BlockRun data_region) const {
 
     const BlockAddress address = get_field(row_index, kAddress);
     if (address == kNoAddress) continue;
-    if (block_count > kMaxTransferBlocks || !data_region.contains({address, static_cast<uint32_t>(block_count)}) ||
+    if (block_count > kMaxTransferBlocks || !data_region.contains({address, block_count}) ||
         (block_count > 1 && get_field(row_index, kChecksum) + block_count > header_.checksum_count)) {
       return false;
     }
@@ -174,9 +174,8 @@ Version ExtentPage::get_version(size_t row_index) const {
 
 StoredExtent ExtentPage::get_extent(size_t row_index) const {
   const uint64_t begin = get_begin(row_index);
-  StoredExtent extent{{begin, begin + get_field(row_index, kLastBlock) + 1},
-                      get_version(row_index),
-                      static_cast<BlockAddress>(get_field(row_index, kAddress))};
+  StoredExtent extent{
+      {begin, begin + get_field(row_index, kLastBlock) + 1}, get_version(row_index), get_field(row_index, kAddress)};
   if (uses_checksum_table(extent)) {
     extent.checksum_bytes = bytes_.data() + get_checksum_offset(get_field(row_index, kChecksum));
   } else if (extent.has_data()) {

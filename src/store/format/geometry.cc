@@ -10,20 +10,22 @@ constexpr uint64_t kPageBytesPerBlock = 40;
 
 // Takes the pages from the inner ends of both checkpoint regions, so that the data region is the same in every version.
 void add_index_pages(uint64_t device_blocks, Geometry& geometry) {
-  const uint32_t half_blocks = divide_rounding_up(device_blocks * kPageBytesPerBlock / 2, kBlockBytes);
+  const uint64_t half_blocks = divide_rounding_up(device_blocks * kPageBytesPerBlock / 2, kBlockBytes);
   auto& [first, second] = geometry.checkpoints;
   first.block_count -= half_blocks;
   second.remove_prefix(half_blocks);
-  geometry.index_pages = {static_cast<BlockAddress>(first.get_end()), 2 * half_blocks};
+  geometry.index_pages = {first.get_end(), 2 * half_blocks};
   const uint64_t bitmap_bytes =
       divide_rounding_up(device_blocks, BitmapRecord::kBlockCount) * BitmapRecord::kMaxEncodedBytes;
   geometry.index_capacity_bytes =
       to_byte_count(first.block_count) - geometry.metadata_capacity_bytes - bitmap_bytes - kIndexReserveBytes;
+  // Wide addresses lengthen an extent or a leaf by less than a third.
+  if (device_blocks > kFirstWideAddress) geometry.index_capacity_bytes = geometry.index_capacity_bytes / 4 * 3;
 }
 
 }  // namespace
 
-uint32_t Geometry::get_spare_blocks() const {
+uint64_t Geometry::get_spare_blocks() const {
   return data.block_count - capacity_blocks - kUndoSpareBlocks - kMinPageBlocks;
 }
 
@@ -43,7 +45,7 @@ Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
 
   BlockAddress next_address = kTailSlots.get_end();
   const auto add_region = [&](uint64_t byte_count) {
-    const BlockRun region{next_address, static_cast<uint32_t>(divide_rounding_up(byte_count, kBlockBytes))};
+    const BlockRun region{next_address, divide_rounding_up(byte_count, kBlockBytes)};
     next_address = region.get_end();
     return region;
   };
@@ -51,7 +53,7 @@ Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
   for (BlockRun& region : geometry.checkpoints) region = add_region(state_bytes + record_header_bytes);
   geometry.data = add_region(to_byte_count(device_blocks - next_address));
   geometry.capacity_blocks = geometry.data.block_count - std::clamp<uint64_t>(device_blocks / 1024, 64, 16384);
-  if (format_version >= 4) add_index_pages(device_blocks, geometry);
+  if (format_version >= kMinPagedFormatVersion) add_index_pages(device_blocks, geometry);
   return geometry;
 }
 

@@ -8,26 +8,29 @@
 
 namespace fedpool::store {
 
-// Version 2 keeps two copies of each journal page on all but small devices, version 3 adds packed blocks, and version 4
-// index pages. Opening a device converts it to the latest version.
+// Version 2 keeps two copies of each journal page on all but small devices, version 3 adds packed blocks, version 4
+// index pages, and version 5 wide addresses. Opening a device converts it to the latest version.
 inline constexpr uint32_t kMinFormatVersion = 1;
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kMinPagedFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 
 // The index of a block on the device. Address 0 holds a superblock, so it also stands for "no data".
-using BlockAddress = uint32_t;
+using BlockAddress = uint64_t;
 inline constexpr BlockAddress kNoAddress = 0;
+// No device of versions 1 to 4 reaches this address. Records need four more bytes from here on.
+inline constexpr BlockAddress kFirstWideAddress = (uint64_t{1} << 32) - 256;
 
 constexpr uint64_t to_byte_count(uint64_t block_count) { return block_count * kBlockBytes; }
 
 // Consecutive device blocks.
 struct BlockRun {
   BlockAddress address = kNoAddress;
-  uint32_t block_count = 0;
+  uint64_t block_count = 0;
 
-  [[nodiscard]] uint64_t get_end() const { return uint64_t{address} + block_count; }
+  [[nodiscard]] uint64_t get_end() const { return address + block_count; }
   [[nodiscard]] bool contains(BlockRun other) const { return address <= other.address && other.get_end() <= get_end(); }
   // Removes and returns the first `max_blocks` at most.
-  BlockRun remove_prefix(uint32_t max_blocks) {
+  BlockRun remove_prefix(uint64_t max_blocks) {
     const BlockRun prefix{address, std::min(block_count, max_blocks)};
     *this = {address + prefix.block_count, block_count - prefix.block_count};
     return prefix;
@@ -44,7 +47,7 @@ inline constexpr uint32_t kTailSlotCount = 9;
 inline constexpr uint32_t kTailSlotBlocks = 2;
 inline constexpr BlockRun kTailSlots{kSuperblockCount, kTailSlotCount* kTailSlotBlocks};
 
-// Upper bounds of encoded sizes in a checkpoint.
+// Upper bounds of encoded sizes in a checkpoint, apart from the further bytes of wide addresses.
 inline constexpr uint64_t kEncodedExtentBytes = 24;
 inline constexpr uint64_t kEncodedChecksumBytes = 4;
 inline constexpr uint64_t kEncodedObjectBytes = 43;
@@ -65,14 +68,14 @@ struct Geometry {
   BlockRun index_pages;  // Between the checkpoints.
   BlockRun data;
   // Less than data.block_count: the remainder lets overwrites proceed on a full device.
-  uint32_t capacity_blocks = 0;
+  uint64_t capacity_blocks = 0;
   uint64_t index_capacity_bytes = 0;  // For BlockIndex::get_encoded_bytes.
   uint64_t metadata_capacity_bytes = 0;
 
   [[nodiscard]] bool is_legacy() const { return index_pages.block_count == 0; }
   // Returns how many blocks stay free beside the capacity and the retained blocks.
-  [[nodiscard]] uint32_t get_spare_blocks() const;
-  [[nodiscard]] uint32_t get_page_count() const { return journal.block_count / page_copy_count; }
+  [[nodiscard]] uint64_t get_spare_blocks() const;
+  [[nodiscard]] uint64_t get_page_count() const { return journal.block_count / page_copy_count; }
   [[nodiscard]] BlockAddress get_page_address(uint64_t page_number) const {
     return journal.address + page_number % get_page_count() * page_copy_count;
   }

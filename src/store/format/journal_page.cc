@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/check.h"
 #include "base/checksum.h"
 
 namespace fedpool::store {
@@ -12,6 +13,18 @@ uint32_t compute_header_checksum(const PageHeader& header) {
 }
 
 }  // namespace
+
+void PageHeader::add_area(BlockRun area) {
+  FEDPOOL_CHECK(area_count < kMaxTailAreas, "area_count={} is at its limit", area_count);
+  area_addresses[area_count] = area.address;
+  area_addresses[kMaxTailAreas + area_count / 4] |= area.address >> 32 << area_count % 4 * 8;
+  area_block_counts[area_count++] = area.block_count;
+}
+
+BlockRun PageHeader::get_area(size_t index) const {
+  const uint8_t high_bits = area_count > kMaxTailAreas ? 0 : area_addresses[kMaxTailAreas + index / 4] >> index % 4 * 8;
+  return {uint64_t{high_bits} << 32 | area_addresses[index], area_block_counts[index]};
+}
 
 void encode_page(PageHeader& header, ByteSpan payload, uint8_t* output) {
   header.payload_bytes = payload.size();
@@ -25,7 +38,7 @@ std::optional<JournalPage> decode_page(const Buffer& block) {
   JournalPage page;
   std::memcpy(&page.header, block.data(), sizeof(page.header));
   if (page.header.header_checksum != compute_header_checksum(page.header) ||
-      page.header.payload_bytes > kPagePayloadBytes || page.header.area_count > kMaxTailAreas) {
+      page.header.payload_bytes > kPagePayloadBytes || page.header.area_count > kAreaEntryCount) {
     return std::nullopt;
   }
   Buffer payload = block.get_slice(sizeof(page.header), page.header.payload_bytes);

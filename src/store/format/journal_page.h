@@ -7,7 +7,9 @@
 
 namespace fedpool::store {
 
-inline constexpr size_t kMaxTailAreas = 64;
+// Versions 1 to 4 announced up to kAreaEntryCount areas.
+inline constexpr size_t kAreaEntryCount = 64;
+inline constexpr size_t kMaxTailAreas = 51;
 
 // The journal is a byte stream of records, cut into pages of one block. A full page goes to the journal region. Each
 // commit also writes the incomplete last page, the tail: to a tail slot, or inline behind its data in a tail area.
@@ -26,8 +28,12 @@ struct PageHeader {
   uint32_t payload_bytes = 0;
   // In a tail slot: where the following commits may write their tails, until another commit writes a slot.
   uint32_t area_count = 0;
-  std::array<BlockAddress, kMaxTailAreas> area_addresses{};
-  std::array<uint8_t, kMaxTailAreas> area_block_counts{};
+  // The low 32 bits. With at most kMaxTailAreas, the entries after these hold one byte of high bits for each.
+  std::array<uint32_t, kAreaEntryCount> area_addresses{};
+  std::array<uint8_t, kAreaEntryCount> area_block_counts{};
+
+  void add_area(BlockRun area);
+  [[nodiscard]] BlockRun get_area(size_t index) const;
 };
 static_assert(sizeof(PageHeader) <= 512);
 

@@ -11,6 +11,17 @@ constexpr int kFlagBits = 2;
 constexpr uint64_t kIsShared = 1 << 14;
 static_assert(ExtentPage::kMaxBytes < kIsShared);
 
+// A wide address is kFirstWideAddress plus its high bits, and then its low bits.
+void put_address(BlockAddress address, Encoder& encoder) {
+  if (address >= kFirstWideAddress) encoder.put_fixed(static_cast<uint32_t>(kFirstWideAddress + (address >> 32)));
+  encoder.put_fixed(static_cast<uint32_t>(address));
+}
+
+BlockAddress read_address(Decoder& decoder) {
+  const uint64_t first = decoder.read_fixed<uint32_t>();
+  return first < kFirstWideAddress ? first : (first - kFirstWideAddress) << 32 | decoder.read_fixed<uint32_t>();
+}
+
 }  // namespace
 
 void put_range(FlaggedRange range, uint64_t origin, Encoder& encoder) {
@@ -52,7 +63,7 @@ Version read_version(Decoder& decoder) { return {decoder.read_fixed<uint64_t>(),
 
 void put_runs(const RunList& runs, Encoder& encoder) {
   for (const BlockRun run : runs) {
-    encoder.put_fixed(run.address);
+    put_address(run.address, encoder);
     encoder.put_varint(run.block_count);
   }
 }
@@ -60,7 +71,7 @@ void put_runs(const RunList& runs, Encoder& encoder) {
 RunList read_runs(uint64_t block_count, BlockRun region, Decoder& decoder) {
   RunList runs;
   for (; block_count > 0 && !decoder.has_failed(); block_count -= runs.back().block_count) {
-    runs.push_back({decoder.read_fixed<uint32_t>(), static_cast<uint32_t>(decoder.read_varint(block_count))});
+    runs.push_back({read_address(decoder), decoder.read_varint(block_count)});
     decoder.require(runs.back().block_count > 0 && region.contains(runs.back()));
   }
   return runs;
@@ -95,7 +106,7 @@ PageLocation read_page_location(const Geometry& geometry, Decoder& decoder) {
     location.shared_offset = decoder.read_varint(location.byte_count);
     location.shared_byte_count = decoder.read_varint(location.byte_count - location.shared_offset);
   }
-  location.runs = read_runs(location.get_block_count(), {0, static_cast<uint32_t>(geometry.data.get_end())}, decoder);
+  location.runs = read_runs(location.get_block_count(), {0, geometry.data.get_end()}, decoder);
   for (const BlockRun run : location.runs)
     decoder.require(geometry.index_pages.contains(run) || geometry.data.contains(run));
   return location;
@@ -115,7 +126,7 @@ void ExtentCodec::put_extent(const StoredExtent& extent, Encoder& encoder) {
   put_range({extent.blocks, extent.has_data(), has_epoch}, std::exchange(end_, extent.blocks.end), encoder);
   if (has_epoch) encoder.put_fixed(epoch_);
   encoder.put_varint(extent.version.sequence);
-  if (extent.has_data()) encoder.put_fixed(extent.address);
+  if (extent.has_data()) put_address(extent.address, encoder);
 }
 
 StoredExtent ExtentCodec::read_extent(BlockRun data_region, Decoder& decoder) {
@@ -124,7 +135,7 @@ StoredExtent ExtentCodec::read_extent(BlockRun data_region, Decoder& decoder) {
   if (has_epoch) epoch_ = decoder.read_fixed<uint64_t>();
   StoredExtent extent{blocks, {epoch_, decoder.read_varint(kMaxStoredSequence)}};
   if (has_data) {
-    extent.address = decoder.read_fixed<uint32_t>();
+    extent.address = read_address(decoder);
     decoder.require(!extent.is_erasure() && data_region.contains(extent.get_run()));
   }
   return extent;

@@ -6,8 +6,9 @@ namespace fedpool::store {
 namespace {
 
 constexpr uint64_t kMaxHeaderBytes = 80;
-constexpr uint64_t kMaxRunBytes = 6;
-constexpr uint64_t kMaxReclaimedRunBytes = 7;
+constexpr uint64_t kMaxRunBytes = 10;
+constexpr uint64_t kMaxPreviousExtentBytes = 29;
+constexpr uint64_t kMaxReclaimedRunBytes = 8;
 constexpr uint64_t kMaxMovedPageBytes = 29;
 
 void put_previous_extents(const StoredExtentList& extents, ExtentCodec codec, Encoder& encoder) {
@@ -123,8 +124,8 @@ void encode_record(const ReclaimRecord& record, Encoder& encoder) {
 ReclaimRecord read_reclaim_record(BlockRun data_region, Decoder& decoder) {
   ReclaimRecord record;
   for (BlockAddress address = 0; decoder.has_input();) {
-    address += decoder.read_varint(UINT32_MAX - address);
-    record.data_runs.push_back({address, static_cast<uint32_t>(decoder.read_varint(kMaxTransferBlocks))});
+    address += decoder.read_varint(data_region.get_end());
+    record.data_runs.push_back({address, decoder.read_varint(kMaxTransferBlocks)});
     decoder.require(data_region.contains(record.data_runs.back()));
   }
   return record;
@@ -176,11 +177,11 @@ PageMoveRecord read_page_move_record(const Geometry& geometry, Decoder& decoder)
 
 uint64_t get_max_body_bytes(const WriteRecord& record) {
   return record.checksums.size() * (kEncodedChecksumBytes + kMaxRunBytes) +
-         record.previous.size() * kEncodedExtentBytes +
+         record.previous.size() * kMaxPreviousExtentBytes +
          (record.is_reversible ? record.previous_checksums.size() + 1 : 0) * kEncodedChecksumBytes;
 }
 
-uint64_t get_max_body_bytes(const DiscardRecord& record) { return record.previous.size() * kEncodedExtentBytes; }
+uint64_t get_max_body_bytes(const DiscardRecord& record) { return record.previous.size() * kMaxPreviousExtentBytes; }
 uint64_t get_max_body_bytes(const ClearRecord& /*record*/) { return 0; }
 uint64_t get_max_body_bytes(const ReleaseRecord& /*record*/) { return 0; }
 uint64_t get_max_body_bytes(const ReclaimRecord& record) { return record.data_runs.size() * kMaxReclaimedRunBytes; }

@@ -23,7 +23,7 @@ struct StoredExtent {
 
   [[nodiscard]] bool has_data() const { return address != kNoAddress; }
   [[nodiscard]] bool is_erasure() const { return version == Version{}; }
-  [[nodiscard]] BlockRun get_run() const { return {address, has_data() ? static_cast<uint32_t>(blocks.size()) : 0}; }
+  [[nodiscard]] BlockRun get_run() const { return {address, has_data() ? blocks.size() : 0}; }
   [[nodiscard]] ByteSpan get_checksum_bytes() const {
     return {checksum_bytes, get_run().block_count * sizeof(uint32_t)};
   }

@@ -18,7 +18,7 @@ std::shared_ptr<IndexPage> find_page(const BlockIndex& index, BlockAddress addre
 }  // namespace
 
 uint32_t get_compaction_reserve_blocks(const Geometry& geometry) {
-  return std::clamp(geometry.index_pages.block_count / 8, kMinPageBlocks, kMaxPageBlocks);
+  return std::clamp<uint64_t>(geometry.index_pages.block_count / 8, kMinPageBlocks, kMaxPageBlocks);
 }
 
 std::optional<PageMoveRecord> plan_compaction(const BlockIndex& index, const Geometry& geometry, uint32_t max_blocks,

@@ -26,10 +26,7 @@ CommitMark JournalWriter::commit_inline(BlockAddress tail_address, std::vector<D
 
 CommitMark JournalWriter::commit_to_slot(std::span<const BlockRun> tail_areas, std::vector<DeviceWrite>& writes) {
   PageHeader header = start_commit();
-  for (const BlockRun area : tail_areas) {
-    header.area_addresses.at(header.area_count) = area.address;
-    header.area_block_counts.at(header.area_count++) = area.block_count;
-  }
+  for (const BlockRun area : tail_areas) header.add_area(area);
   const uint32_t slot_index = slot_write_count_++ % kTailSlotCount;
   return write_pages(header, {kTailSlots.address + slot_index * kTailSlotBlocks, kTailSlotBlocks}, writes);
 }

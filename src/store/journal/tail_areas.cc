@@ -9,16 +9,16 @@ namespace {
 
 // Areas of each length are kept, so that small writes use short runs and leave the long runs to large writes.
 struct AreaClass {
-  uint32_t min_blocks;
+  uint64_t min_blocks;
   size_t area_count;
 };
 constexpr std::array<AreaClass, 4> kAreaClasses{{{17, 8}, {5, 16}, {3, 14}, {2, 20}}};
-constexpr size_t kMaxLongestAreas = 56;
+constexpr size_t kMaxLongestAreas = 44;
 constexpr size_t kSingleBlockAreas = 24;
-constexpr uint32_t kSingleBlockRenewals = 16;
+constexpr uint64_t kSingleBlockRenewals = 16;
 // Bounds what recovery must scan. Holds three writes of 64 KiB.
-constexpr uint32_t kMaxAreaBlocks = 49;
-constexpr uint32_t kMinSeparateBlocks = 5;
+constexpr uint64_t kMaxAreaBlocks = 49;
+constexpr uint64_t kMinSeparateBlocks = 5;
 
 // Returns kAreaClasses.size() for a run that is too short for an inline tail.
 size_t get_area_class(BlockRun run) {
@@ -47,7 +47,7 @@ void TailAreas::shrink_areas(uint64_t free_block_count) {
   if (is_short()) release_areas([&](const Area& /*area*/) { return is_short(); });
 }
 
-std::optional<BlockRun> TailAreas::allocate_run(uint32_t block_count) {
+std::optional<BlockRun> TailAreas::allocate_run(uint64_t block_count) {
   Area* best = nullptr;
   for (Area& area : areas_) {
     if (area.is_pinned || area.is_separate || area.announced_blocks <= block_count) continue;
@@ -68,7 +68,7 @@ std::optional<BlockAddress> TailAreas::allocate_single_block() {
   return address;
 }
 
-BlockRun TailAreas::take_prefix(Area& area, uint32_t max_blocks) {
+BlockRun TailAreas::take_prefix(Area& area, uint64_t max_blocks) {
   const BlockRun prefix = area.run.remove_prefix(max_blocks);
   area.announced_blocks -= std::min(area.announced_blocks, prefix.block_count);
   block_count_ -= prefix.block_count;
@@ -82,13 +82,13 @@ TailAreas::Area& TailAreas::add_area(BlockRun free_run) {
 
 // The longest runs would spread new data over all groups, and divide the free space for good.
 BlockRun TailAreas::find_separate_run() {
-  for (const uint32_t min_blocks : {FreeSpaceMap::kGroupBlocks / 2, kMinSeparateBlocks}) {
+  for (const uint64_t min_blocks : {FreeSpaceMap::kGroupBlocks / 2, kMinSeparateBlocks}) {
     if (const std::optional<BlockRun> run = free_space_.find_first_run(min_blocks)) return *run;
   }
   return free_space_.find_longest_run();
 }
 
-BlockRun TailAreas::allocate_separate_run(uint32_t max_blocks) {
+BlockRun TailAreas::allocate_separate_run(uint64_t max_blocks) {
   has_used_separate_areas_ = true;
   auto area = std::ranges::find_if(areas_, [](const Area& area) { return area.is_separate && !area.is_pinned; });
   if (area == areas_.end()) {
@@ -116,8 +116,8 @@ void TailAreas::unpin_tail(BlockAddress tail_address) {
   area->is_pinned = false;
 }
 
-uint32_t TailAreas::get_max_run_blocks() const {
-  uint32_t block_count = 0;
+uint64_t TailAreas::get_max_run_blocks() const {
+  uint64_t block_count = 0;
   for (const Area& area : areas_) {
     if (!area.is_pinned && !area.is_separate) block_count = std::max(block_count, area.announced_blocks - 1);
   }

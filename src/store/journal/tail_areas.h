@@ -16,16 +16,16 @@ class TailAreas {
   TailAreas(const Geometry& geometry, FreeSpaceMap& free_space);
 
   // Allocates `block_count` blocks, and pins the block after them for the tail.
-  std::optional<BlockRun> allocate_run(uint32_t block_count);
+  std::optional<BlockRun> allocate_run(uint64_t block_count);
   // Allocates up to `max_blocks` in an area that allocate_run() does not use. A block must be free in the map.
-  BlockRun allocate_separate_run(uint32_t max_blocks);
+  BlockRun allocate_separate_run(uint64_t max_blocks);
   // Allocates an area of one block, for a packed block. The next renewals keep such areas even if this fails.
   std::optional<BlockAddress> allocate_single_block();
   // Returns false unless `tail_address` is the announced first block of an area.
   bool try_pin_tail(BlockAddress tail_address);
   void unpin_tail(BlockAddress tail_address);
   // Returns the largest `block_count` for which allocate_run() succeeds, or 0.
-  [[nodiscard]] uint32_t get_max_run_blocks() const;
+  [[nodiscard]] uint64_t get_max_run_blocks() const;
 
   // Replaces the exhausted areas. The current commit must then announce list_areas(). `uses_longest_runs` keeps blocks
   // of the same age together, so that temporary ones leave long free runs behind.
@@ -41,13 +41,13 @@ class TailAreas {
     BlockRun run;
     bool is_pinned = false;  // The first block holds a tail that recovery may need.
     // Only this prefix is announced. Holding the whole run avoids an isolated free block after each prefix.
-    uint32_t announced_blocks = 0;
+    uint64_t announced_blocks = 0;
     bool is_separate = false;
     bool is_for_packed_block = false;
   };
 
   BlockRun find_separate_run();
-  BlockRun take_prefix(Area& area, uint32_t max_blocks);
+  BlockRun take_prefix(Area& area, uint64_t max_blocks);
   Area& add_area(BlockRun free_run);
   void add_single_block_areas();
   void add_longest_areas();
@@ -55,10 +55,10 @@ class TailAreas {
   void release_areas(Predicate should_release);
 
   FreeSpaceMap& free_space_;
-  uint32_t max_area_blocks_;
+  uint64_t max_area_blocks_;
   std::vector<Area> areas_;
   uint64_t block_count_ = 0;
-  uint32_t single_block_renewal_count_ = 0;  // How many more renewals keep areas of one block.
+  uint64_t single_block_renewal_count_ = 0;  // How many more renewals keep areas of one block.
   bool has_used_separate_areas_ = false;     // Since the last renewal.
 };
 

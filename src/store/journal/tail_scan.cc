@@ -58,7 +58,7 @@ std::vector<BlockRun> list_announced_areas(std::vector<PageHeader> headers, Bloc
   std::vector<BlockRun> areas;
   for (const PageHeader& header : headers) {
     for (size_t index = 0; index < header.area_count; ++index) {
-      const BlockRun area{header.area_addresses[index], header.area_block_counts[index]};
+      const BlockRun area = header.get_area(index);
       if (area.block_count > 0 && data_region.contains(area)) areas.push_back(area);
     }
     if (header.commit_number <= headers.front().durable_commit_number) break;

@@ -28,7 +28,7 @@ TEST(StoreTest, KeepsIdentityAcrossRestarts) {
 }
 
 TEST(StoreTest, FormatsAnySupportedSizeWithTwoBlocks) {
-  for (const uint64_t size_bytes : {kMinDeviceBytes, kGiB, kMaxDeviceBytes}) {
+  for (const uint64_t size_bytes : {kMinDeviceBytes, kGiB, uint64_t{20'000'000'000'000}, kMaxDeviceBytes}) {
     StoreHarness harness(size_bytes);
     ASSERT_OK(harness.open());
     EXPECT_EQ(harness.device.get_counters().written_bytes, 2 * kBlockBytes);

@@ -98,3 +98,18 @@ def test_dry_run_counts_the_pools_that_leave_headroom(large_fleet: Fleet) -> Non
         cli.run("pool", "create", "next", *flags, "--require-headroom")
     assert "next" not in cli.list_pools()
     cli.run("pool", "create", "p0", *flags, "--require-headroom")
+
+
+@pytest.mark.parametrize("size_bytes", [20 * TB, 256 << 40])
+def test_disks_above_16_tib_keep_data_across_a_crash(loopback_fleet: Fleet, size_bytes: int) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(3, capacity=f"{size_bytes}B")
+    fleet.cli.run("pool", "create", "db", "--capacity=2TB", *TARGET)
+    advertised_bytes = wait_for_status(fleet, 6 * TB)["advertised"]["capacity_bytes"]
+    assert advertised_bytes == pytest.approx(3 * size_bytes, rel=0.1)
+    fleet.cli.run("volume", "create", "db/disk", "--size=1TB")
+    with attach_volume(fleet) as volume:
+        volume.pwrite(BLOCK, TB - len(BLOCK))
+    fleet.restart_processes(*fleet.list_server_names())
+    with attach_volume(fleet) as volume:
+        assert volume.pread(len(BLOCK), TB - len(BLOCK)) == BLOCK

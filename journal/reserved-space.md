@@ -56,7 +56,23 @@ one shard do, and each one that ends frees its standby's data. `ConcurrentBackfi
 | Sold-out servers refuse a resize within the capacity | One more stripe in every grant | Not built: 0.25% of a large grant, but 5% on disks of 64 MiB, and a volume's partial last stripe can still exceed it. |
 | | **The ledger grants the rounding from the reserve for repairs** | Chosen. It also ends the race in which another pool bought the last bytes between the bid and the award. |
 
-Metadata is not yet a dimension of the ledger, so the shares of `MetadataUse` remain.
+## Metadata
+
+Six thresholds divided the map, and seals stopped at 11/16. Once reads without a seal were deleted, a full map failed reads although a
+majority was reachable. A repair was admitted by a flag, whatever its catalog and seals would take.
+
+| Option | Verdict |
+|---|---|
+| Derive the reservation from the grant's capacity | No: the map has 32 bytes per 64 KiB object, and a seal record takes 128 or more. |
+| Reserve a full tail for every object | No: 2 KiB per object would limit a disk of 4 GiB to 1,200 objects. One tail per grant is reserved. |
+| Compact the seals | Not built. Two seals merge only if the versions between them are void, so it needs a rule that distrusts a returning member's whole tail. |
+| Make the object count an amount of the grant | No: each `volume create` would resize grants. The member counts its objects in the catalog, and only a new grant states them. |
+| Refuse writes at a fixed allowance | The only option that also bounds what an absent member must copy later. But ten crashes under load would stop a small shard on an empty server. |
+| **Reserve two allowances, extend them from unsold space, and refuse writes instead of seals** | Chosen. |
+
+With 224 bytes per object, a disk of 32 MiB accepted 378 instead of 479 volumes, and one of 16 MiB fewer than 200. With 144 both tests hold.
+Two thresholds and the count of seal records are gone. One case remains: a member whose map is 7/8 full, and whose peers have admitted more
+seals or longer tails than it has reserved, refuses that seal. It then moves, but a read that needs it for a majority fails until then.
 
 ## Cost
 

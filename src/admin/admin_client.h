@@ -131,6 +131,8 @@ class AdminClient {
   Task<Status> remove_server(std::string server_name);
   // Removes no server if one of them is refused.
   Task<Status> remove_servers(std::vector<std::string> server_names);
+  // As remove_servers(), for every identity of a group too. Returns the names.
+  Task<Result<std::vector<std::string>>> remove_selection(ServerSelection selection);
   // Asserts that the disks of these running servers were not restored from a copy. Confirms none if one is not found.
   // Otherwise it confirms all that it can, and fails if one refuses or does not answer.
   Task<Status> confirm_servers(std::vector<std::string> server_names);

@@ -43,6 +43,14 @@ std::vector<proto::RackSummary> summarize_other_servers(const ServerRecords& ser
   return racks;
 }
 
+// Includes the identities of replaced disks.
+Task<Result<ServerRecords>> list_group(membership::FleetClient& fleet, ServerSelection selection) {
+  const Result<ServerRecords> servers = co_await fleet.list_servers(/*includes_replaced=*/true);
+  if (!servers.ok()) co_return servers.status();
+  selection.names.clear();
+  co_return select_servers(*servers, selection);
+}
+
 }  // namespace
 
 Status validate_maintenance_duration(Duration duration) {
@@ -90,14 +98,16 @@ Task<Result<DrainStatus>> AdminClient::get_drain_status(proto::ServerRef server)
 
 Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelection selection, bool is_draining) {
   std::vector<proto::ServerRef> servers;
+  const auto add_server = [&](const proto::ServerRef& server) {
+    if (std::ranges::count(servers, server.server_id(), &proto::ServerRef::server_id) == 0) servers.push_back(server);
+  };
   for (const std::string& name : selection.names) {
     const Result<proto::ServerRef> server = co_await resolver_.find_running_server(name);
     if (!server.ok()) co_return server.status();
-    if (server->rack() != selection.rack) servers.push_back(*server);
+    add_server(*server);
   }
-  if (!selection.rack.empty()) {
-    Result<ServerRecords> records = co_await fleet_.list_servers(/*includes_replaced=*/true);
-    if (records.ok()) records = admin::select_servers(*records, {.rack = selection.rack});
+  if (selection.has_group()) {
+    Result<ServerRecords> records = co_await list_group(fleet_, selection);
     if (!records.ok()) co_return records.status();
     // A listing that closely follows another one reuses its probes.
     co_await run_in_parallel(runtime_, records->size(), records->size(), [&](size_t index) -> Task<> {
@@ -108,7 +118,7 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelect
     std::set<std::string> silent_names;
     for (const proto::ServerRecord& record : *records) {
       if (membership::is_alive(record)) {
-        servers.push_back(record.server());
+        add_server(record.server());
       } else if (record.offer().state() != (is_draining ? proto::ServerOffer::DRAINED : proto::ServerOffer::UP)) {
         const auto get_name = [](const proto::ServerRecord& other) { return other.server().name(); };
         if (std::ranges::count(*records, get_name(record), get_name) == 1) {
@@ -119,12 +129,12 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelect
       }
     }
     if (!servers.empty() && !silent_names.empty()) {
-      co_return absl::UnavailableError(fmt::format(
-          "these servers of rack '{}' do not answer: {}; start them, or name the others instead of the rack",
-          selection.rack, format_name_list(silent_names, kMaxListedNameCount)));
+      co_return absl::UnavailableError(
+          fmt::format("these servers of {} do not answer: {}; start them, or name the others instead",
+                      selection.describe_group(), format_name_list(silent_names, kMaxListedNameCount)));
     }
     if (servers.empty())
-      co_return absl::UnavailableError(fmt::format("no server of rack '{}' answers", selection.rack));
+      co_return absl::UnavailableError(fmt::format("no server of {} answers", selection.describe_group()));
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(
       runtime_, servers.size(), servers.size(), [&](size_t index) { return set_drain(servers[index], is_draining); }));
@@ -170,7 +180,7 @@ Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration du
   if (!servers.ok()) co_return servers.status();
   const Result<ServerRecords> selected = admin::select_servers(*servers, selection);
   if (!selected.ok()) co_return selected.status();
-  MaintenanceSender sender(runtime_, endpoint_, *servers, selection.rack, *selected);
+  MaintenanceSender sender(runtime_, endpoint_, *servers, selection.host.empty() ? selection.rack : "", *selected);
   const Status query_status = co_await sender.fetch_windows();
   if (duration == 0s) co_return co_await sender.set_windows(duration);
   FEDPOOL_CO_RETURN_IF_ERROR(query_status);
@@ -196,6 +206,21 @@ Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration du
 }
 
 Task<Status> AdminClient::remove_server(std::string server_name) { return remove_servers({std::move(server_name)}); }
+
+Task<Result<std::vector<std::string>>> AdminClient::remove_selection(ServerSelection selection) {
+  std::vector<std::string> names = selection.names;
+  if (selection.has_group()) {
+    const Result<ServerRecords> records = co_await list_group(fleet_, selection);
+    if (!records.ok()) co_return records.status();
+    for (const proto::ServerRecord& record : *records) {
+      // A name may also be in use on another host.
+      selection.names.push_back(format_server_id(record.server()));
+      if (std::ranges::count(names, record.server().name()) == 0) names.push_back(record.server().name());
+    }
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await remove_servers(selection.names));
+  co_return names;
+}
 
 Task<Status> AdminClient::remove_servers(std::vector<std::string> server_names) {
   std::vector<ServerId> server_ids;

@@ -85,6 +85,7 @@ Reply confirm_recovery(const ApiCall& call) {
 }
 
 ServerSelection select_server(const ApiCall& call) { return {.names = call.names}; }
+ServerSelection select_host(const ApiCall& call) { return {.host = call.names[0]}; }
 ServerSelection select_rack(const ApiCall& call) { return {.rack = call.names[0]}; }
 
 Reply list_servers(const ApiCall& call) {
@@ -117,12 +118,15 @@ Reply cancel_maintenance(const ApiCall& call) {
   co_return make_response(co_await call.admin.set_maintenance(kSelect(call), {}));
 }
 
-template <bool kIsDraining>
-Reply set_rack_drain(const ApiCall& call) {
-  co_return make_response((co_await call.admin.set_drains(select_rack(call), kIsDraining)).status());
+template <auto kSelect, bool kIsDraining>
+Reply set_group_drain(const ApiCall& call) {
+  co_return make_response((co_await call.admin.set_drains(kSelect(call), kIsDraining)).status());
 }
 
-Reply remove_server(const ApiCall& call) { co_return make_response(co_await call.admin.remove_server(call.names[0])); }
+template <auto kSelect>
+Reply remove_servers(const ApiCall& call) {
+  co_return make_response((co_await call.admin.remove_selection(kSelect(call))).status());
+}
 
 Reply confirm_server(const ApiCall& call) {
   std::vector<std::string> names = {call.names[0]};
@@ -240,7 +244,7 @@ std::span<const ApiRoute> get_api_routes() {
       {"POST", "/api/v1/cluster/recovery/{plan_id}", confirm_recovery, {}, {}, {"pool"}},
       {"GET", "/api/v1/servers", list_servers, {}, {}, kPageParameters},
       {"GET", "/api/v1/servers/{server}", get_server},
-      {"DELETE", "/api/v1/servers/{server}", remove_server},
+      {"DELETE", "/api/v1/servers/{server}", remove_servers<select_server>},
       {"PUT", "/api/v1/servers/{server}/confirmation", confirm_server},
       {"GET", "/api/v1/servers/{server}/drain", get_drain},
       {"PUT", "/api/v1/servers/{server}/drain", start_drain},
@@ -259,8 +263,19 @@ std::span<const ApiRoute> get_api_routes() {
        {},
        {"dry_run", "force"}},
       {"DELETE", "/api/v1/racks/{rack}/maintenance", cancel_maintenance<select_rack>},
-      {"PUT", "/api/v1/racks/{rack}/drain", set_rack_drain<true>},
-      {"DELETE", "/api/v1/racks/{rack}/drain", set_rack_drain<false>},
+      {"PUT", "/api/v1/racks/{rack}/drain", set_group_drain<select_rack, true>},
+      {"DELETE", "/api/v1/racks/{rack}/drain", set_group_drain<select_rack, false>},
+      {"DELETE", "/api/v1/racks/{rack}", remove_servers<select_rack>},
+      {"PUT",
+       "/api/v1/hosts/{host}/maintenance",
+       start_maintenance<select_host>,
+       {"duration_ms"},
+       {},
+       {"dry_run", "force"}},
+      {"DELETE", "/api/v1/hosts/{host}/maintenance", cancel_maintenance<select_host>},
+      {"PUT", "/api/v1/hosts/{host}/drain", set_group_drain<select_host, true>},
+      {"DELETE", "/api/v1/hosts/{host}/drain", set_group_drain<select_host, false>},
+      {"DELETE", "/api/v1/hosts/{host}", remove_servers<select_host>},
       {"GET", "/api/v1/pools", list_pools, {}, {}, kPageParameters},
       {"GET", "/api/v1/pools/{pool}", get_pool},
       {"PUT",

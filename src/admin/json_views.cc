@@ -55,6 +55,7 @@ Json make_json(const proto::ServerRecord& record) {
   const Json protocol_versions = {{"min", offer.min_protocol_version()}, {"max", offer.max_protocol_version()}};
   return {{"name", record.server().name()},
           {"rack", record.server().rack()},
+          {"host", offer.host().empty() ? Json() : Json(offer.host())},
           {"state", membership::get_state_name(record)},
           {"disk", membership::get_condition_name(offer.disk_condition())},
           {"has_host_record", !offer.lacks_host_record()},

@@ -59,20 +59,36 @@ Status check_single_address(std::string_view server_name, const ServerList& serv
 
 }  // namespace
 
+bool ServerSelection::is_in_group(const proto::ServerRecord& record) const {
+  return has_group() && (rack.empty() || record.server().rack() == rack) &&
+         (host.empty() || record.offer().host() == host);
+}
+
+std::string ServerSelection::describe_group() const {
+  if (host.empty()) return fmt::format("rack '{}'", rack);
+  return rack.empty() ? fmt::format("host '{}'", host) : fmt::format("host '{}' in rack '{}'", host, rack);
+}
+
 Result<std::vector<proto::ServerRecord>> select_servers(const std::vector<proto::ServerRecord>& servers,
                                                         const ServerSelection& selection) {
   std::vector<proto::ServerRecord> selected;
   std::ranges::copy_if(servers, std::back_inserter(selected),
-                       [&](const auto& record) { return record.server().rack() == selection.rack; });
-  if (selected.empty() && !selection.rack.empty())
-    return absl::NotFoundError(fmt::format("rack '{}' does not exist", selection.rack));
+                       [&](const auto& record) { return selection.is_in_group(record); });
+  if (selected.empty() && selection.has_group())
+    return absl::NotFoundError(fmt::format("{} does not exist", selection.describe_group()));
+  std::set<std::string> racks;
+  for (const proto::ServerRecord& record : selected) racks.insert(record.server().rack());
+  if (racks.size() > 1) {
+    return absl::FailedPreconditionError(fmt::format("servers in the racks {} declare the host '{}'; give the rack too",
+                                                     fmt::join(racks, ", "), selection.host));
+  }
   for (const std::string& name : selection.names) {
     std::vector<proto::ServerRecord> matches;
     std::ranges::copy_if(servers, std::back_inserter(matches),
                          [&](const auto& record) { return has_name_or_id(record.server(), name); });
     if (matches.empty()) return absl::NotFoundError(fmt::format("server '{}' does not exist", name));
     FEDPOOL_RETURN_IF_ERROR(check_single_address(name, list_refs(matches)));
-    if (matches.front().server().rack() != selection.rack) selected.push_back(matches.front());
+    if (!selection.is_in_group(matches.front())) selected.push_back(matches.front());
   }
   return selected;
 }

@@ -9,14 +9,20 @@
 
 namespace fedpool::admin {
 
-// The servers with these names or IDs, and all servers of `rack` unless it is empty.
+// The servers with these names or IDs, and a group: the servers of `rack`, those of `host`, or those of both at once.
 struct ServerSelection {
   std::vector<std::string> names;
   std::string rack;
+  std::string host;
+
+  [[nodiscard]] bool has_group() const { return !rack.empty() || !host.empty(); }
+  [[nodiscard]] bool is_in_group(const proto::ServerRecord& record) const;
+  // Returns, for example, "rack 'r1'". Requires has_group().
+  [[nodiscard]] std::string describe_group() const;
 };
 
-// Fails with kNotFound if a name or the rack matches none of `servers`, and with kFailedPrecondition if a name is
-// ambiguous.
+// Fails with kNotFound if a name or the group matches none of `servers`, and with kFailedPrecondition if a name is
+// ambiguous or the host is in several racks.
 Result<std::vector<proto::ServerRecord>> select_servers(const std::vector<proto::ServerRecord>& servers,
                                                         const ServerSelection& selection);
 

@@ -11,9 +11,11 @@ constexpr Duration kDrainPollInterval = 1s;
 Task<Status> list_servers(Session session) { co_return session.print_result(co_await session.admin.list_servers()); }
 
 Result<admin::ServerSelection> get_selection(const Arguments& arguments) {
-  if (!arguments.contains("NAME") && !arguments.contains("--rack"))
-    return absl::InvalidArgumentError("missing NAME or --rack");
-  return admin::ServerSelection{arguments.get_items("NAME"), arguments.get_text("--rack")};
+  admin::ServerSelection selection{arguments.get_items("NAME"), arguments.get_text("--rack"),
+                                   arguments.get_text("--host")};
+  if (selection.names.empty() && !selection.has_group())
+    return absl::InvalidArgumentError("missing NAME, --host or --rack");
+  return selection;
 }
 
 Task<Status> wait_until_drained(Session session, proto::ServerRef server) {
@@ -70,9 +72,11 @@ Task<Status> set_maintenance(Session session) {
 }
 
 Task<Status> remove_servers(Session session) {
-  const std::vector<std::string> names = session.arguments.get_items("NAME");
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.remove_servers(names));
-  for (const std::string& name : names) print_line("Server {} removed", name);
+  const Result<admin::ServerSelection> selection = get_selection(session.arguments);
+  if (!selection.ok()) co_return selection.status();
+  const Result<std::vector<std::string>> names = co_await session.admin.remove_selection(*selection);
+  if (!names.ok()) co_return names.status();
+  for (const std::string& name : *names) print_line("Server {} removed", name);
   co_return absl::OkStatus();
 }
 
@@ -94,9 +98,11 @@ Task<Status> confirm_servers(Session session) {
 }  // namespace
 
 CommandGroup make_server_commands() {
-  const Parameter names{
-      .name = "NAME", .type = ValueType::kNameList, .help = "Names or IDs of servers", .is_required = true};
-  const Parameter optional_names{.name = names.name, .type = names.type, .help = names.help};
+  const Parameter names{.name = "NAME", .type = ValueType::kNameList, .help = "Names or IDs of servers"};
+  const Parameter host{.name = "--host",
+                       .type = ValueType::kName,
+                       .help = "Select every server of this host; with --rack, only those in that rack",
+                       .value_name = "HOST"};
   const Parameter rack{
       .name = "--rack", .type = ValueType::kName, .help = "Select every server of this rack", .value_name = "RACK"};
   return {
@@ -108,20 +114,22 @@ CommandGroup make_server_commands() {
         .parameters = {make_json_parameter()},
         .run = run_in_session<list_servers>},
        {.name = "drain",
-        .summary = "Move all data off servers or a rack",
+        .summary = "Move all data off servers, a host or a rack",
         .details = "Returns once the drain is recorded. A drain never lowers the number of copies.",
         .example = "server-7 --wait",
-        .parameters = {optional_names,
+        .parameters = {names,
+                       host,
                        rack,
                        {.name = "--wait", .help = "Show the progress until the server is empty"},
                        {.name = "--cancel", .help = "Let the server accept data again"}},
         .run = run_in_session<drain_servers>},
        {.name = "maintenance",
-        .summary = "Let servers or a rack stop for a while without a rebuild of their data",
+        .summary = "Let servers, a host or a rack stop for a while without a rebuild of their data",
         .details = "First checks that every pool can serve reads and writes without them. Data still moves if a write "
                    "quorum or standby space is at risk, and when the time is over. Repeat the command to extend it.",
         .example = "--rack rack-4 --duration 15min",
-        .parameters = {optional_names,
+        .parameters = {names,
+                       host,
                        rack,
                        {.name = "--duration",
                         .type = ValueType::kDuration,
@@ -145,7 +153,7 @@ CommandGroup make_server_commands() {
             "Starts its repairs and changes no quorum. If the server returns, it is drained and then exits. A pool "
             "that has lost a majority needs 'fedpool cluster recover' afterwards. A server that is running must be "
             "drained first. If the server has returned with an empty disk, only its former identity is removed.",
-        .parameters = {names},
+        .parameters = {names, host, rack},
         .run = run_in_session<remove_servers>}}};
 }
 

@@ -31,6 +31,8 @@ uint32_t compute_host_id() {
   return std::max(1U, compute_crc32c(to_bytes(identity)));
 }
 
+constexpr Duration kDefaultRebootTime = 5min;
+constexpr Duration kMaxRebootTime = 1h;
 constexpr Duration kSlowdownPollInterval = 250ms;
 constexpr Duration kDevicePollInterval = 250ms;
 
@@ -39,6 +41,11 @@ std::string get_server_name(const Arguments& arguments) {
   const Address address = arguments.get_text("--listen");
   return get_host_name() + "-" +
          (arguments.contains("--instance") ? arguments.get_text("--instance") : address.substr(address.rfind(':') + 1));
+}
+
+Duration get_reboot_time(const Arguments& arguments) {
+  if (arguments.contains("--reboot-time")) return arguments.get_duration("--reboot-time");
+  return arguments.contains("--host") ? kDefaultRebootTime : 0s;
 }
 
 Task<> follow_slowdown_file(Runtime& runtime, EmulatedDevice& device, DeviceProfile profile, std::string path) {
@@ -119,6 +126,8 @@ Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& 
   const server::ServerOptions options{
       .name = get_server_name(arguments),
       .rack = arguments.get_text("--rack"),
+      .host = arguments.get_text("--host"),
+      .reboot_time = get_reboot_time(arguments),
       .listen_address = arguments.get_text("--listen"),
       .advertised_address = address.get_address(),
       .join_addresses = arguments.get_items("--join"),
@@ -142,6 +151,10 @@ Status run_server(const Arguments& given_arguments) {
   Arguments arguments = given_arguments;
   if (arguments.contains("--instance")) {
     arguments.set_default("--data-dir", {.text = "/var/lib/fedpool/" + arguments.get_text("--instance")});
+    arguments.set_default("--host", {.text = get_host_name()});
+  }
+  if (get_reboot_time(arguments) > kMaxRebootTime) {
+    return absl::InvalidArgumentError(fmt::format("--reboot-time must be at most {}", format_duration(kMaxRebootTime)));
   }
   if (!arguments.contains("--data-dir")) return absl::InvalidArgumentError("missing --data-dir");
   if (arguments.contains("--slowdown-file") && !arguments.is_enabled("--emulate-device")) {
@@ -175,6 +188,13 @@ Command make_server_run_command() {
        .type = ValueType::kName,
        .help = "Failure domain; no two copies share one",
        .is_required = true},
+      {.name = "--host",
+       .type = ValueType::kName,
+       .help = "Label that the servers of one host share [default: HOSTNAME with --instance, or else none]"},
+      {.name = "--reboot-time",
+       .type = ValueType::kDuration,
+       .help = "How long pools wait at least for this server before they rebuild its data; at most 1h "
+               "[default: 5min with --host]"},
       {.name = "--listen",
        .type = ValueType::kAddress,
        .help = "Address for TCP and UDP traffic from peers",

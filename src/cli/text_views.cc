@@ -196,7 +196,7 @@ std::string format_text(const std::vector<proto::ServerRecord>& servers) {
   std::ranges::sort(records, compare_names,
                     [](const proto::ServerRecord& record) -> const std::string& { return record.server().name(); });
   Table table({"NAME", "RACK", "STATE", "ADDRESS", ">CAPACITY", ">GRANTED", ">USED", ">IOPS", ">GRANTED", ">LATENCY",
-               ">SCRUB", "RELEASE", "PROTOCOL"});
+               ">SCRUB", "RELEASE", "PROTOCOL", "HOST"});
   const std::set<std::string> duplicate_names = admin::find_duplicate_names(servers);
   std::string notes;
   for (const proto::ServerRecord& record : records) {
@@ -215,7 +215,8 @@ std::string format_text(const std::vector<proto::ServerRecord>& servers) {
          format_count(offer.advertised_iops()), format_percentage(offer.granted_iops(), offer.advertised_iops()),
          format_microseconds(offer.latency_us()), format_percentage(offer.scrub_percent(), 100),
          has_version ? offer.release() : "-",
-         has_version ? rpc::format_protocol_range(offer.min_protocol_version(), offer.max_protocol_version()) : "-"});
+         has_version ? rpc::format_protocol_range(offer.min_protocol_version(), offer.max_protocol_version()) : "-",
+         offer.host().empty() ? "-" : offer.host()});
   }
   return table.format_rows() + (notes.empty() ? "" : "\n" + notes);
 }

@@ -312,8 +312,9 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.state.unobserved_time = {};
     peer.is_silent = peer.is_answer_due = false;
     peer.is_disk_stalled = heartbeat.is_disk_stalled();
-    peer.state.server.set_host_id(heartbeat.host_id());  // Both change only with the incarnation.
+    peer.state.server.set_host_id(heartbeat.host_id());  // These change only with the incarnation.
     peer.state.server.set_host_record_id(heartbeat.host_record_id());
+    peer.state.server.set_reboot_time_s(heartbeat.reboot_time_s());
     update_field(peer, peer.state.incarnation, Incarnation{heartbeat.incarnation()});
     update_field(peer, peer.state.is_draining, heartbeat.is_draining());
     update_field(peer, peer.state.has_undrained_grants, heartbeat.has_undrained_grants());
@@ -372,6 +373,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     heartbeat.set_incarnation(to_number(local_.state.incarnation));
     heartbeat.set_host_id(local_.state.server.host_id());
     heartbeat.set_host_record_id(local_.state.server.host_record_id());
+    heartbeat.set_reboot_time_s(local_.state.server.reboot_time_s());
     heartbeat.set_is_disk_stalled(is_disk_stalled_ && is_disk_stalled_());
     heartbeat.set_is_draining(local_.state.is_draining);
     heartbeat.set_has_undrained_grants(local_.state.has_undrained_grants);

@@ -96,6 +96,7 @@ class StorageServer final : public Server {
     ref_.set_rack(options_.rack);
     ref_.set_address(options_.advertised_address);
     ref_.set_host_id(options_.host_id);
+    ref_.set_reboot_time_s(std::chrono::ceil<std::chrono::seconds>(options_.reboot_time).count());
     ref_.set_host_record_id(detector_->get_host_record_id());
     // There is no suspension point from here on, so no peer sees a server with only some of its methods.
     FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane());
@@ -270,6 +271,7 @@ class StorageServer final : public Server {
   [[nodiscard]] proto::ServerOffer make_offer() const {
     const proto::Bid& bid = ledger_->get_totals();
     proto::ServerOffer offer;
+    offer.set_host(options_.host);
     offer.set_release(rpc::format_release(options_.version));
     offer.set_min_protocol_version(options_.version.min_protocol_version);
     offer.set_max_protocol_version(options_.version.max_protocol_version);

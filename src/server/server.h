@@ -30,6 +30,8 @@ struct ComponentFactories {
 struct ServerOptions {
   std::string name;
   std::string rack;
+  std::string host;        // See proto::ServerOffer.
+  Duration reboot_time{};  // See proto::ServerRef.
   Address listen_address;
   Address advertised_address;  // Empty: listen_address.
   std::vector<Address> join_addresses;

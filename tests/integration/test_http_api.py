@@ -4,14 +4,18 @@ import http.client
 import json
 import re
 import socket
-from contextlib import ExitStack
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from typing import Any
 
 import jsonschema
 import pytest
 import yaml
 
+from harness.fleet import DEFAULT_SERVER_FLAGS, format_flags
 from harness.local_cluster import LocalCluster
+from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
 MIB = 1 << 20
@@ -65,6 +69,21 @@ def api(cluster: LocalCluster) -> ApiClient:
 
 def connect_socket(api: ApiClient) -> socket.socket:
     return socket.create_connection((api.connection.host, api.connection.port), timeout=60)
+
+
+@contextmanager
+def run_server_with_host(cluster: LocalCluster, host: str) -> Iterator[subprocess.Popen[bytes]]:
+    with reserve_ports(1) as port:
+        flags = {"name": f"{host}-disk", "host": host, "rack": f"rack-of-{host}", "listen": f"127.0.0.1:{port}"}
+        flags |= {"data_dir": cluster.directory / host, "host_record_dir": cluster.directory / "records"}
+        log_path = cluster.directory / f"{host}.log"
+        with cluster.cli.start_process(
+            log_path, "server", "run", *format_flags(DEFAULT_SERVER_FLAGS | flags)
+        ) as server:
+            try:
+                yield server
+            finally:
+                server.kill()
 
 
 def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> None:
@@ -122,6 +141,21 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
         assert api.send_request("GET", "servers/server-7/drain")["draining"] == is_draining
     cluster.kill_processes("server-7")
     api.send_request("DELETE", "servers/server-7", expected_status=204)
+
+    with run_server_with_host(cluster, "host-1") as server:
+        assert wait_until(lambda: cluster.cli.list_servers().get("host-1-disk"), "the server")["host"] == "host-1"
+        assert api.send_request("PUT", "hosts/host-1/maintenance", {"duration_ms": 60_000}) == {"effects": []}
+        api.send_request("DELETE", "hosts/host-1/maintenance", expected_status=204)
+        api.send_request("DELETE", "hosts/host-1", expected_status=409)
+        for method in ("PUT", "DELETE", "PUT"):
+            api.send_request(method, "hosts/host-1/drain", expected_status=204)
+        wait_until(lambda: api.send_request("GET", "servers/host-1-disk/drain")["drained"], "the drain")
+        api.send_request("DELETE", "hosts/host-1", expected_status=204)
+        server.wait(timeout=60)
+    with run_server_with_host(cluster, "host-2"):
+        wait_until(lambda: "host-2-disk" in cluster.cli.list_servers(), "the server")
+    api.send_request("DELETE", "racks/rack-of-host-2", expected_status=204)
+    wait_until(lambda: len(cluster.cli.list_servers()) == 7, "the removals")
 
     cluster.create_volume("single", "1MiB", copies=1)
     [member] = cluster.wait_for_healthy_pool("single")["members"]

@@ -159,6 +159,56 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/racks/{rack}:
+    parameters: [{$ref: "#/components/parameters/rack"}]
+    delete:
+      operationId: removeRack
+      summary: Remove every server of a rack, or none if one of them runs and is not drained.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/hosts/{host}/maintenance:
+    parameters: [{$ref: "#/components/parameters/host"}]
+    put:
+      operationId: startHostMaintenance
+      summary: Let a host stop without a rebuild of its data. Refused if a pool would lose reads or writes.
+      parameters: [{$ref: "#/components/parameters/dryRun"}, {$ref: "#/components/parameters/force"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceCheck"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelHostMaintenance
+      summary: End the maintenance now.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/hosts/{host}/drain:
+    parameters: [{$ref: "#/components/parameters/host"}]
+    put:
+      operationId: startHostDrain
+      summary: Start moving all data off the running servers of a host.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelHostDrain
+      summary: Cancel their drains.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/hosts/{host}:
+    parameters: [{$ref: "#/components/parameters/host"}]
+    delete:
+      operationId: removeHost
+      summary: Remove every server of a host, or none if one of them runs and is not drained.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/pools:
     get:
       operationId: listPools
@@ -351,6 +401,7 @@ components:
     pool: {name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     volume: {name: volume, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     gateway: {name: gateway, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    host: {name: host, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     rack: {name: rack, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     dryRun: {name: dry_run, in: query, description: Only check., schema: {type: boolean}}
     force: {name: force, in: query, description: Proceed even if that interrupts tenants., schema: {type: boolean}}
@@ -461,6 +512,7 @@ components:
       properties:
         name: {type: string}
         rack: {type: string}
+        host: {type: string, nullable: true, description: "Null if the server has declared none."}
         state: {type: string, enum: [up, slow, stalled, cloned, draining, drained, maintenance, down]}
         disk: {type: string, enum: [normal, slow, stalled, cloned]}
         has_host_record: {type: boolean, description: "If false, a reboot of this server hides an old disk."}

@@ -29,19 +29,18 @@ Duration compute_bidding_delay(const ReplicatedState& state, const Observations&
          Duration(to_number(state.get_pool_id()) % spread.count());
 }
 
-Duration compute_grace_period(uint64_t stored_bytes, uint32_t outage_count) {
+Duration compute_grace_period(const Silence& silence) {
   // The factor is an integer, so that the size does not decide which of two similar pools bids first.
-  const Duration period = kMinGracePeriod * static_cast<int64_t>(std::sqrt(1 + stored_bytes / kGiB));
-  return std::min(kMaxGracePeriod, outage_count > 0 ? kOutageGraceFactor * period : period);
+  const Duration period = kMinGracePeriod * static_cast<int64_t>(std::sqrt(1 + silence.stored_bytes / kGiB));
+  return std::max(silence.reboot_time,
+                  std::min(kMaxGracePeriod, silence.outage_count > 0 ? kOutageGraceFactor * period : period));
 }
 
 }  // namespace
 
 TimePoint compute_repair_deadline(const Silence& silence, const SilentRole& role) {
   const bool is_blocking = role.blocks_writes || role.is_reported;
-  Duration delay = role.is_standby
-                       ? kStandbyGracePeriod
-                       : compute_grace_period(silence.stored_bytes, silence.outage_count) + silence.bidding_delay;
+  Duration delay = role.is_standby ? kStandbyGracePeriod : compute_grace_period(silence) + silence.bidding_delay;
   // After a stall or an overload, the answer may be queued just like the report.
   if (is_blocking || role.is_deciding_voter)
     delay = silence.is_partly_unobserved ? std::min(delay, kMinGracePeriod) : 0s;
@@ -82,6 +81,7 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
             member.peer.incarnation == Incarnation{} ? observations.get_startup_end_time() : TimePoint::min(),
         .stored_bytes = bytes,
         .outage_count = member.outage_count,
+        .reboot_time = std::chrono::seconds(member.peer.server.reboot_time_s()),
         .bidding_delay = bidding_delay,
         .maintenance_check_time =
             member.is_in_maintenance ? observations.now + kMaintenanceCheckInterval : TimePoint::min()};

@@ -37,8 +37,10 @@ struct ClusterInspection {
   std::map<ServerId, proto::ServerRef> answered_servers;
   // Those that gossip lists, and that have not answered.
   std::vector<proto::ServerRef> silent_servers;
-  // Covers every server that list_named_servers() returns.
+  // Covers every server that list_named_servers() returns, and `unfenced_servers`.
   std::set<ServerId> removed_ids;
+  // Every removed server that is not fenced, and so may return. One that no answer names has only a server_id.
+  std::map<ServerId, proto::ServerRef> unfenced_servers;
   GroupInspection directory;
   std::map<PoolId, PoolInspection> pools;
 };
@@ -48,7 +50,7 @@ std::vector<proto::ServerRef> list_named_servers(const ClusterInspection& cluste
 
 proto::RecoveryPlan plan_recovery(const ClusterInspection& cluster);
 
-// Whether `confirmed` lists every server, group and shard that `plan` lists.
+// Whether `confirmed` lists every server, group, shard and possible loss of writes that `plan` lists.
 bool is_plan_covered(const proto::RecoveryPlan& plan, const proto::RecoveryPlan& confirmed);
 
 // Returns `plan` with only the fields that is_plan_covered() reads, and its plan_id.

@@ -135,9 +135,8 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   // The reservation covers all pieces, so that a refused write leaves nothing behind.
   market::SpaceBudget::Reservation reservation;
   if (!(co_await member.get_context().space.reserve_space(write, reservation, get_standby_use(member, header))).ok()) {
-    // A later watermark makes room for a pipelined write, and a hand-off for that of a standby.
-    const bool is_temporary = write.priority == store::WritePriority::kPipelined || member.is_standby();
-    co_return is_temporary ? ReplyStatus::kOverloaded : ReplyStatus::kNoSpace;
+    if (member.is_standby()) co_return ReplyStatus::kOverloaded;  // A hand-off frees space.
+    co_return write.priority == store::WritePriority::kPipelined ? ReplyStatus::kTailTooLong : ReplyStatus::kNoSpace;
   }
   if (member.is_standby() && (header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
   bool may_be_stored = false;

@@ -33,6 +33,7 @@ enum class ReplyStatus : uint8_t {
   kNoSpace,
   kCorrupt,
   kFailed,  // The only failure after which a write may be stored, in whole or in part.
+  kTailTooLong,  // A replica has no undo space for the write until the watermark advances.
 };
 
 // A write's block checksums follow this header.

@@ -98,6 +98,12 @@ void Ownership::start_write(UncommittedWrite& write) {
   if (last_sequence_ == replication::kMaxSequence) end_epoch();
 }
 
+void Ownership::reduce_tail_limit(uint64_t sequence) {
+  if (sequence <= reduction_sequence_) return;
+  reduction_sequence_ = last_sequence_;
+  tail_limit_ = std::max(1.0, std::min<double>(tail_limit_, get_tail_length()) / 2);
+}
+
 void Ownership::mark_readable(UncommittedWrite& write) {
   if (!std::exchange(write.is_readable, true)) became_readable_.notify_all();
 }
@@ -106,6 +112,7 @@ void Ownership::commit_write(UncommittedWrite& write) {
   FEDPOOL_CHECK(write.is_linked() && write.version.epoch == epoch_, "sequence={} is no uncommitted write of epoch={:x}",
                 write.version.sequence, epoch_);
   write.unlink();
+  tail_limit_ = std::min<double>(kMaxTailWriteCount, tail_limit_ + 1 / tail_limit_);
   mark_readable(write);
   advance_watermark();
 }

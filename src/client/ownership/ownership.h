@@ -89,12 +89,14 @@ class Ownership : private RouteListener {
   void record_deletion(size_t member_index);
   [[nodiscard]] bool is_volume_deleted() const { return !route_->is_majority(~deleting_members_); }
 
-  // Whether a further tenant write stays within kMaxTailWriteCount. The oldest uncommitted write has been sent, so it
+  // Whether a further tenant write stays within the tail limit. The oldest uncommitted write has been sent, so it
   // never waits for that.
   [[nodiscard]] bool has_tail_capacity() const {
-    return uncommitted_writes_.empty() ||
-           last_sequence_ + 1 < uncommitted_writes_.front().version.sequence + kMaxTailWriteCount;
+    return static_cast<double>(get_tail_length() + 1) <= tail_limit_;
   }
+  // Halves the limit, once per tail, after a replica has lacked the undo space for the write `sequence`. Commits raise
+  // it again.
+  void reduce_tail_limit(uint64_t sequence);
   Condition& get_watermark_condition() { return watermark_advanced_; }
   // Assigns the next version. The caller must either commit the write or end the epoch.
   void start_write(UncommittedWrite& write);
@@ -110,6 +112,9 @@ class Ownership : private RouteListener {
 
  private:
   void handle_route_change() override { end_epoch(); }
+  [[nodiscard]] uint64_t get_tail_length() const {
+    return uncommitted_writes_.empty() ? 0 : last_sequence_ + 1 - uncommitted_writes_.front().version.sequence;
+  }
   void advance_watermark();
   void send_release(MemberSet members, uint16_t probe_flags) const;
   void record_committed_versions();
@@ -126,6 +131,8 @@ class Ownership : private RouteListener {
   bool has_full_member_ = false;
   bool has_delayed_rewrite_ = false;
   uint64_t last_sequence_ = 0;
+  double tail_limit_ = kMaxTailWriteCount;
+  uint64_t reduction_sequence_ = 0;  // last_sequence_ at the last reduction of tail_limit_.
   // What was written since send_watermark().
   uint64_t unreleased_block_count_ = 0;
   MemberSet unreleased_members_;

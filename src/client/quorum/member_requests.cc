@@ -81,6 +81,7 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
 void MemberRequests::reset_members(MemberSet members) {
   succeeded_ &= ~members;
   failed_ &= ~members;
+  deferred_ &= ~members;
 }
 
 void MemberRequests::handle_reply(size_t member_index, replication::Reply reply) {
@@ -90,9 +91,11 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   if (observer_ != nullptr) observer_->observe_reply(header_.type, member_index, reply);
   const ReplyStatus status = reply.header.status;
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;
-  finish_request(member_index, status == ReplyStatus::kOk);
+  const bool is_deferred = status == ReplyStatus::kTailTooLong;
+  if (is_deferred) ownership_.reduce_tail_limit(header_.version.sequence);
+  finish_request(member_index, status == ReplyStatus::kOk ? succeeded_ : is_deferred ? deferred_ : failed_);
   if (reply.header.is_standby_nearly_full != 0) ownership_.get_state().locator.report_silent_members();
-  refusing_[member_index] = status != ReplyStatus::kOk;
+  refusing_[member_index] = failed_[member_index];
   without_space_[member_index] = status == ReplyStatus::kNoSpace;
   full_members_[member_index] =
       without_space_[member_index] || (status == ReplyStatus::kOverloaded && reply.header.is_standby_nearly_full != 0);
@@ -103,14 +106,14 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
 
 void MemberRequests::handle_channel_close(const PeerChannel& channel) {
   for (const size_t index : MemberIndices(pending_)) {
-    if (&ownership_.get_route().get_channel(index) == &channel) finish_request(index, false);
+    if (&ownership_.get_route().get_channel(index) == &channel) finish_request(index, failed_);
   }
 }
 
-void MemberRequests::finish_request(size_t member_index, bool is_success) {
+void MemberRequests::finish_request(size_t member_index, MemberSet& outcome) {
   pending_.reset(member_index);
   ownership_.get_route().get_channel(member_index).add_awaited_bytes(-payload_bytes_);
-  (is_success ? succeeded_ : failed_).set(member_index);
+  outcome.set(member_index);
   wakeup_.notify_all();
 }
 

@@ -31,6 +31,8 @@ class MemberRequests : private ReplyReceiver {
   [[nodiscard]] MemberSet get_pending() const { return pending_; }
   [[nodiscard]] MemberSet get_succeeded() const { return succeeded_; }
   [[nodiscard]] MemberSet get_failed() const { return failed_; }
+  // The members that have answered kTailTooLong. They count as neither failed nor refusing.
+  [[nodiscard]] MemberSet get_deferred() const { return deferred_; }
   // The members whose latest reply was an error. reset_members() does not change it.
   [[nodiscard]] MemberSet get_refusing() const { return refusing_; }
   // The members whose latest reply was kNoSpace. reset_members() does not change it.
@@ -38,7 +40,7 @@ class MemberRequests : private ReplyReceiver {
   // Those, and the standbys whose latest reply was a refusal while they were nearly full.
   [[nodiscard]] MemberSet get_full_members() const { return full_members_; }
   [[nodiscard]] MemberSet get_unsent() const {
-    return ownership_.get_route().get_all() & ~(pending_ | succeeded_ | failed_);
+    return ownership_.get_route().get_all() & ~(pending_ | succeeded_ | failed_ | deferred_);
   }
   // Makes the finished ones among `members` unsent again.
   void reset_members(MemberSet members);
@@ -49,7 +51,7 @@ class MemberRequests : private ReplyReceiver {
   void handle_reply(size_t member_index, replication::Reply reply) override;
   void handle_channel_close(const PeerChannel& channel) override;
   void send_frame(rpc::Link& link, size_t member_index, const BlockChecksums& checksums, const Buffer& data);
-  void finish_request(size_t member_index, bool is_success);
+  void finish_request(size_t member_index, MemberSet& outcome);
 
   Ownership& ownership_;
   Condition& wakeup_;
@@ -60,6 +62,7 @@ class MemberRequests : private ReplyReceiver {
   MemberSet pending_;
   MemberSet succeeded_;
   MemberSet failed_;
+  MemberSet deferred_;
   MemberSet refusing_;
   MemberSet without_space_;
   MemberSet full_members_;

@@ -51,7 +51,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
       co_return absl::ResourceExhaustedError(
           fmt::format("too few members of shard {} have free space", route_.get_config().shard_index()));
     }
-    if (requests_.get_refusing().any()) maybe_repeat_as_oldest();
+    if ((requests_.get_refusing() | requests_.get_deferred()).any()) maybe_repeat_as_oldest();
     send_requests(timer, timer.get_late_members() | ownership_->get_stalled_members());
     if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
     if (route_.has_timed_out(options_.deadline, goal == Goal::kWriteQuorum)) {
@@ -62,7 +62,7 @@ Task<Status> QuorumWrite::replicate(Goal goal) {
     if (ownership_->get_state().locator.is_stalled(timer.get_elapsed_time()) && is_write_quorum_delayed(timer)) {
       ownership_->get_state().locator.handle_stalled_write(requests_.get_failed());
     }
-    requests_.reset_members(requests_.get_failed());
+    requests_.reset_members(requests_.get_failed() | requests_.get_deferred());
     if (record_syncs_) record_syncs_->reset_members(record_syncs_->get_failed());
   }
   if (goal == Goal::kReadable && !route_.is_write_quorum(requests_.get_succeeded())) {
@@ -81,7 +81,7 @@ void QuorumWrite::maybe_repeat_as_oldest() {
   const bool is_oldest = ownership_->get_state().commit_state.get_watermark() >= previous;
   uncommitted_.became_oldest = is_oldest ? nullptr : &wakeup_;
   if (!is_oldest) return;
-  const MemberSet members = requests_.get_failed() & requests_.get_refusing() & ~repeated_as_oldest_;
+  const MemberSet members = requests_.get_deferred() | (requests_.get_failed() & requests_.get_refusing() & ~repeated_as_oldest_);
   repeated_as_oldest_ |= members;
   requests_.reset_members(members);
 }
@@ -123,9 +123,10 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   }
   if (first.any()) return;
   MemberSet standbys = requests_.get_unsent() & ~route_.get_former_members();
-  const MemberSet expected = requests_.get_succeeded() | (requests_.get_pending() & ~late);
+  // A failover for a lack of undo space would need a synchronization, which prolongs the overload that caused it.
+  const MemberSet expected = requests_.get_succeeded() | requests_.get_deferred() | (requests_.get_pending() & ~late);
   if (standbys.none() || route_.is_write_quorum(expected)) return;
-  if (route_.is_write_quorum(requests_.get_succeeded() | requests_.get_pending())) {
+  if (route_.is_write_quorum(expected | requests_.get_pending())) {
     standbys &= ~timer.find_saturated_members(requests_.get_pending());
   }
   // If the links to most members are congested, the cause is probably at this gateway.
@@ -138,7 +139,7 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   }
   uint8_t& flags = requests_.get_header().flags;
   const MemberSet replicas = ~route_.get_standbys();
-  if ((replicas & requests_.get_failed()).any()) flags |= replication::RequestHeader::kReplicaSkipped;
+  if ((replicas & (requests_.get_failed() | requests_.get_deferred())).any()) flags |= replication::RequestHeader::kReplicaSkipped;
   if ((replicas & (requests_.get_failed() | route_.find_unresponsive(kStallTime))).any())
     flags |= replication::RequestHeader::kFailover;
   FEDPOOL_COVER("client.standby_write");

@@ -22,7 +22,7 @@ The limit of 10 minutes stays, because another pool's backlog may hide a request
 |---|---|---|
 | Takeover on a disk with 3 s per request, simulated | Fails | Succeeds |
 | `nbdcopy` of 96 MiB at 10 Mbit/s, one run on real processes | `EIO` | 186 s |
-| Each server runs for 1 ms in 6 s, simulated | Fails | Still fails |
+| Each server runs for 1 ms in 6 s, simulated | Fails | 2 of 11 intervals from 5 to 12 s fail, and 15 and 20 s do |
 
 The link would allow the copy in 85 s, but it carried 233 MB, probably because reads are hedged. We have not diagnosed the last row; links close after 3 s of
 silence, which is the likely cause. Paths that drop large packets were not tried.

@@ -2,11 +2,8 @@ add_executable(slo_benchmark environment.cc repair_timeline.cc slo_benchmark.cc 
 target_include_directories(slo_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tools)
 target_link_libraries(slo_benchmark PRIVATE fedpool_simulated_cluster)
 
-# A known issue in README.md. Once it is fixed, this test fails, and must require "window=4 missed=0 " again.
-add_test(NAME known_issue_write_overload_is_not_relieved
-         COMMAND slo_benchmark ${PROJECT_SOURCE_DIR}/tests/scenarios/write_cost.json)
-set_tests_properties(known_issue_write_overload_is_not_relieved
-                     PROPERTIES PASS_REGULAR_EXPRESSION "window=4 missed=[1-9]")
+add_test(NAME write_overload_is_relieved COMMAND slo_benchmark ${PROJECT_SOURCE_DIR}/tests/scenarios/write_cost.json)
+set_tests_properties(write_overload_is_relieved PROPERTIES PASS_REGULAR_EXPRESSION "window=4 missed=0 ")
 
 # The limits on time that the runs on real processes drop with --untimed.
 if(NOT FEDPOOL_SANITIZERS)

@@ -203,9 +203,10 @@ TEST_P(SaturationByReads, SlowDownlinkFailsNoRead) {
   EXPECT_OK(status);
 }
 
+// From 5 to 12 s between two time slices, about one run in five fails.
 using KnownIssueOfSaturation = Saturation;
 INSTANTIATE_TEST_SUITE_P(ExtremeOverload, KnownIssueOfSaturation,
-                         testing::Values(SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 6000}));
+                         testing::Values(SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 20000}));
 
 TEST_P(KnownIssueOfSaturation, FailsRequests) {
   start_load();

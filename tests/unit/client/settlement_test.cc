@@ -1,5 +1,6 @@
 // A block that cannot be settled affects only itself, and keeps every version that may have been acknowledged or read.
 
+#include "runtime/parallel.h"
 #include "base/checksum.h"
 #include "replication/epoch.h"
 #include "unit/client/shard_fixture.h"
@@ -351,16 +352,19 @@ TEST_F(SettlementTest, FailedWriteOnAStandbyAndOneReplicaDoesNotDisappearAfterAR
   EXPECT_EQ(read_block(reader, kDeferredBlock), 2);
 }
 
-class FullTail : public SettlementTest, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(HasUndoSpaceForTheTail, FullTail, testing::Bool());
+enum class Shortage { kUndoBlocks, kIndex, kNone };
+
+class FullTail : public SettlementTest, public testing::WithParamInterface<Shortage> {};
+INSTANTIATE_TEST_SUITE_P(Shortages, FullTail, testing::Values(Shortage::kUndoBlocks, Shortage::kIndex, Shortage::kNone));
 
 TEST_P(FullTail, DelaysFurtherWritesWithoutADeadlock) {
   constexpr uint64_t kWriteCount = 3 * kMaxTailWriteCount;
+  if (GetParam() == Shortage::kNone) device_bytes *= 4;
   Gateway& gateway = fill_shard(3, 0);
   ASSERT_OK(write_blocks(gateway, 0, 1, kVolumeBytes / kBlockBytes));
   simulation.advance_time(1s);
   for (const size_t index : {0, 1, 2}) {
-    if (!GetParam()) limit_standby_space(index, 0);
+    if (GetParam() == Shortage::kUndoBlocks) limit_standby_space(index, 0);
     servers[index].device.set_stalled(true);
   }
   uint64_t completed_count = 0;
@@ -378,10 +382,29 @@ TEST_P(FullTail, DelaysFurtherWritesWithoutADeadlock) {
       servers[0].instance->store->list_reversible_writes({servers[0].grant_id, volume_id}).size();
   // With less undo space, the members refuse all but the oldest writes.
   EXPECT_LE(tail_length, kMaxTailWriteCount);
-  EXPECT_EQ(tail_length == kMaxTailWriteCount, GetParam());
+  EXPECT_EQ(tail_length == kMaxTailWriteCount, GetParam() == Shortage::kNone);
   for (Server& server : servers) server.device.set_stalled(false);
   ASSERT_TRUE(simulation.wait_until([&] { return completed_count == kWriteCount; }, 20s)) << completed_count;
   EXPECT_EQ(gateway.context.fence_count, fence_count);
+}
+
+TEST_F(SettlementTest, ReplicaWithoutUndoSpaceSlowsTheWritesAndMissesNone) {
+  constexpr uint64_t kWriteCount = 128;
+  Gateway& gateway = fill_shard(3, 1);
+  ASSERT_OK(write_blocks(gateway, 0, 1, kVolumeBytes / kBlockBytes));
+  simulation.advance_time(1s);
+  limit_standby_space(0, 0);
+  const auto overwrite_blocks = [&](size_t index) {
+    return gateway.volume.write(4 * index * kBlockBytes, Buffer::allocate_zeroed(4 * kBlockBytes), gateway);
+  };
+  ASSERT_OK(simulation.run_task(run_until_failure(gateway.process, kWriteCount, kWriteCount, overwrite_blocks)));
+  simulation.advance_time(100ms);
+  const store::ObjectId object_id{servers[0].grant_id, volume_id};
+  for (uint64_t block = 0; block < 4 * kWriteCount; block += 4) {
+    const auto stored = simulation.run_task(servers[0].instance->store->read_blocks(object_id, {block, block + 1}));
+    ASSERT_OK(stored);
+    ASSERT_EQ(*stored->data.data(), 0) << "block=" << block;
+  }
 }
 
 TEST_F(SettlementTest, AbortedWritesOfAdjacentSealsStayWithinTheSealSpace) {

@@ -47,7 +47,7 @@ ShardFixture::Gateway::Gateway(simulation::SimulatedProcess& process, ShardFixtu
 
 void ShardFixture::create_shard(size_t copies, size_t standby_count) {
   for (size_t index = 0; index < kServerCount; ++index) {
-    servers.emplace_back(simulation.add_process("server-" + std::to_string(index)), GrantId{index + 1});
+    servers.emplace_back(simulation.add_process("server-" + std::to_string(index)), GrantId{index + 1}, device_bytes);
     start_server(index);
   }
   std::vector<size_t> replicas(copies);

@@ -31,7 +31,8 @@ class ShardFixture : public testing::Test {
 
     simulation::SimulatedProcess& process;
     GrantId grant_id;
-    simulation::SimulatedDevice device{process, {.size_bytes = 32 * kMiB}};
+    uint64_t device_bytes;
+    simulation::SimulatedDevice device{process, {.size_bytes = device_bytes}};
     std::optional<Instance> instance;
 
     [[nodiscard]] replication::ReplicaStatus get_status() const { return *instance->host->get_status(grant_id); }
@@ -85,6 +86,7 @@ class ShardFixture : public testing::Test {
 
   simulation::Simulation simulation{1};
   proto::ShardConfig config;
+  uint64_t device_bytes = 32 * kMiB;  // Of the servers of create_shard().
   Status layout_status;   // An error replaces the answers to layout requests.
   VolumeId volume_id{1};  // Of the next gateway.
   std::deque<Server> servers;

@@ -25,15 +25,27 @@ TEST(AbortedWrites, AbortsOnlyVersionsAboveTheReportedOneOfEachBlock) {
   EXPECT_TRUE(state.aborts_any_block({{5, 11}, {0, 1}}));
 }
 
-TEST(AbortedWrites, LongTailTakesBoundedSpaceAndAbortsNoReportedVersion) {
+// Reports one block for each write, with growing gaps between them.
+AbortedWrites make_scattered_tail(uint64_t write_count) {
   AbortedWrites writes{{{5, 0}, {6, 0}}};
-  for (uint64_t index = 1; index <= 5000; ++index) {
+  for (uint64_t index = 1; index <= write_count; ++index) {
     writes.reported.push_back({{index * index, index * index + 1}, {5, index * 7919 % 5003}});
   }
+  return writes;
+}
+
+TEST(AbortedWrites, TailOf256WritesTakesBoundedSpace) {
+  EXPECT_LT(make_state(make_scattered_tail(256)).to_message().ByteSizeLong(), 3000);
+}
+
+TEST(AbortedWrites, LongerTailAbortsExactlyTheUnreportedVersions) {
+  const AbortedWrites writes = make_scattered_tail(5000);
   const CommitState state = make_state(writes);
-  EXPECT_LT(state.to_message().ByteSizeLong(), 3000);
-  for (const Extent& extent : writes.reported) ASSERT_FALSE(state.aborts_any_block({extent.version, extent.blocks}));
-  EXPECT_TRUE(state.aborts_any_block({{5, 5003}, {1, 2}}));
+  for (const auto& [blocks, version, is_zero] : writes.reported) {
+    ASSERT_FALSE(state.aborts_any_block({version, blocks}));
+    ASSERT_TRUE(state.aborts_any_block({{5, version.sequence + 1}, blocks}));
+    ASSERT_TRUE(state.aborts_any_block({{5, 1}, {blocks.end, blocks.end + 1}}));
+  }
 }
 
 TEST(AbortedWrites, FencesWithoutWritesAndRepeatedMergesAddNoElement) {

@@ -91,9 +91,7 @@ class Ownership : private RouteListener {
 
   // Whether a further tenant write stays within the tail limit. The oldest uncommitted write has been sent, so it
   // never waits for that.
-  [[nodiscard]] bool has_tail_capacity() const {
-    return static_cast<double>(get_tail_length() + 1) <= tail_limit_;
-  }
+  [[nodiscard]] bool has_tail_capacity() const { return static_cast<double>(get_tail_length() + 1) <= tail_limit_; }
   // Halves the limit, once per tail, after a replica has lacked the undo space for the write `sequence`. Commits raise
   // it again.
   void reduce_tail_limit(uint64_t sequence);

@@ -81,7 +81,8 @@ void QuorumWrite::maybe_repeat_as_oldest() {
   const bool is_oldest = ownership_->get_state().commit_state.get_watermark() >= previous;
   uncommitted_.became_oldest = is_oldest ? nullptr : &wakeup_;
   if (!is_oldest) return;
-  const MemberSet members = requests_.get_deferred() | (requests_.get_failed() & requests_.get_refusing() & ~repeated_as_oldest_);
+  const MemberSet members =
+      requests_.get_deferred() | (requests_.get_failed() & requests_.get_refusing() & ~repeated_as_oldest_);
   repeated_as_oldest_ |= members;
   requests_.reset_members(members);
 }
@@ -139,7 +140,8 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   }
   uint8_t& flags = requests_.get_header().flags;
   const MemberSet replicas = ~route_.get_standbys();
-  if ((replicas & (requests_.get_failed() | requests_.get_deferred())).any()) flags |= replication::RequestHeader::kReplicaSkipped;
+  if ((replicas & (requests_.get_failed() | requests_.get_deferred())).any())
+    flags |= replication::RequestHeader::kReplicaSkipped;
   if ((replicas & (requests_.get_failed() | route_.find_unresponsive(kStallTime))).any())
     flags |= replication::RequestHeader::kFailover;
   FEDPOOL_COVER("client.standby_write");

@@ -1,8 +1,8 @@
 // A block that cannot be settled affects only itself, and keeps every version that may have been acknowledged or read.
 
-#include "runtime/parallel.h"
 #include "base/checksum.h"
 #include "replication/epoch.h"
+#include "runtime/parallel.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -355,7 +355,8 @@ TEST_F(SettlementTest, FailedWriteOnAStandbyAndOneReplicaDoesNotDisappearAfterAR
 enum class Shortage { kUndoBlocks, kIndex, kNone };
 
 class FullTail : public SettlementTest, public testing::WithParamInterface<Shortage> {};
-INSTANTIATE_TEST_SUITE_P(Shortages, FullTail, testing::Values(Shortage::kUndoBlocks, Shortage::kIndex, Shortage::kNone));
+INSTANTIATE_TEST_SUITE_P(Shortages, FullTail,
+                         testing::Values(Shortage::kUndoBlocks, Shortage::kIndex, Shortage::kNone));
 
 TEST_P(FullTail, DelaysFurtherWritesWithoutADeadlock) {
   constexpr uint64_t kWriteCount = 3 * kMaxTailWriteCount;

@@ -237,7 +237,7 @@ not enough: some entries name a test of a neighbouring bug, or only the script i
 | `rotation_strands_gateway_thread` | `test_reaches_every_thread_of_an_idle_gateway` |
 | `rotation_strands_paused_server` | `test_paused_processes_load_the_secret_after_missing_every_step` |
 | `seals_block_repair` | `MetadataSpace.SealsLeaveRoomForOtherPoolsAndRepairs` |
-| `seals_fill_metadata` | `KnownIssue.SealsThatDoNotFitFailReadsUntilTheMemberReturns` |
+| `seals_fill_metadata` | `MetadataSpace.SealsOfAllVolumesFitAFullMap` |
 | `second_failed_write_returns` | `VersionMerge.WriteWithoutAQuorumBetweenTwoVoidVersionsSelectsNeither` |
 | `self_revocation_reports_failure` | `test_gateway_revokes_itself_only_if_it_reports_success` |
 | `server_pause_closes_writer` | `PartlyStoredWrite.SucceedsAfterTheSettlementOfAReaderThatReachesEveryMember` |

@@ -50,5 +50,5 @@ changed long after its write had failed.
 If a majority had no metadata space for the seal, the owner served reads without one, and a failed write on the absent member could appear later. That
 mode put a second state into every read and write. Now the fence fails, and is repeated at most once a second.
 
-**Cost:** a grant reserves no space for its seals yet. While a member is absent and the metadata of a majority is 11/16 full, each further volume is
-unreadable, where it was read-only (`KnownIssue.SealsThatDoNotFitFailReadsUntilTheMemberReturns`).
+**Cost:** no grant reserved space for its seals then. While a member was absent and the metadata of a majority was 11/16 full, each further volume was
+unreadable, where it was read-only. [A reservation](reserved-space.md#metadata) has ended that.

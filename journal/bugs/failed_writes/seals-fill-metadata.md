@@ -16,4 +16,4 @@ seals passed; 46,000 beside 12,000 other volumes failed in one of two runs with 
 
 **Changed later.** Reads without a seal could let a failed write appear late, so [they fail now](../../settlement-plan.md#no-reads-without-a-seal).
 
-**Test.** `KnownIssue.SealsThatDoNotFitFailReadsUntilTheMemberReturns`.
+**Test.** `MetadataSpace.SealsOfAllVolumesFitAFullMap`.

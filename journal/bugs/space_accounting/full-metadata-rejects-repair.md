@@ -6,4 +6,4 @@
 - **Reverted attempt** (771899b4): repairs may use that reserve. The test's single repair then ends. But this only moves the limit to the end of the
   map, and a full map [stopped the directory for good](pools-fill-metadata.md), which is worse than a reported missing copy. We did not
   reproduce that outage with this change.
-- **Test:** `KnownIssue.ServerWithoutMetadataSpaceRejectsARepair`.
+- **Test:** `MetadataSpace.RepairTakesTheSpaceOfTheStandby`.

@@ -94,6 +94,12 @@ bool CommitState::may_have_incomplete(Version converged_through, VersionRange ve
          versions.through > complete_through_ && std::ranges::none_of(complete_ranges_, is_covering);
 }
 
+void CommitState::set_incomplete_blocks(uint64_t epoch, std::vector<BlockRange> ranges) {
+  if (epoch <= incomplete_blocks_epoch_) return;
+  incomplete_blocks_epoch_ = epoch;
+  incomplete_blocks_ = std::move(ranges);
+}
+
 void CommitState::mark_complete(VersionRange versions) {
   if (versions.after == Version{}) complete_through_ = std::max(complete_through_, versions.through);
   complete_ranges_.push_back(versions);
@@ -130,6 +136,8 @@ void CommitState::merge(const proto::CommitState& other) {
                     std::back_inserter(complete_ranges_));
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.seals())), std::back_inserter(seals_));
   std::ranges::transform(other.aborted_writes(), std::back_inserter(aborted_writes_), AbortedWrites::from_message);
+  set_incomplete_blocks(other.incomplete_blocks_epoch(),
+                        decode_array<std::vector<BlockRange>>(to_bytes(other.incomplete_blocks())));
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
 }
 
@@ -142,6 +150,8 @@ proto::CommitState CommitState::to_message() const {
   *message.mutable_complete_through() = to_text(get_object_bytes(complete_through_));
   *message.mutable_complete_ranges() = to_text(get_array_bytes(complete_ranges_));
   for (const AbortedWrites& writes : aborted_writes_) *message.add_aborted_writes() = writes.to_message();
+  *message.mutable_incomplete_blocks() = to_text(get_array_bytes(incomplete_blocks_));
+  message.set_incomplete_blocks_epoch(incomplete_blocks_epoch_);
   return message;
 }
 

@@ -348,7 +348,7 @@ Task<Status> Member::persist_seals(VolumeId volume_id) {
   }
   store::MetadataChange change{get_seal_key(volume_id)};
   const Version converged_through = get_config_start(quorum_ ? get_config().converged_number() : 0);
-  const bool is_needed = !message.seals().empty() || commit_state.get_incomplete_through() > converged_through;
+  const bool is_needed = commit_state.has_exceptions() || commit_state.get_incomplete_through() > converged_through;
   if (is_needed) change.value = message.SerializeAsString();
   if (context_.metadata.get_metadata(change.key) == change.value) co_return absl::OkStatus();
   Status status = co_await context_.metadata.commit_metadata_for(store::MetadataUse::kReplica, {std::move(change)});

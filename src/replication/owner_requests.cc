@@ -323,10 +323,10 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (has_other_owner(state, request.owner_id())) response.set_owner_gateway_id(state.owner_gateway_id);
   attach_resumptions(response, member.get_resumptions());
   if (!is_granted) co_return response;
+  *response.mutable_commit_state() = state.commit_state.to_message();
   state.commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
   response.set_resumption_token(member.get_resumption_token());
-  *response.mutable_commit_state() = state.commit_state.to_message();
   const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
   if (!tail.ok()) co_return tail.status();
   response.set_tail(encode_extents(*tail));

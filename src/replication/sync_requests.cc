@@ -137,7 +137,8 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> serve_confirm_extents(Membe
     is_confirmed = co_await has_extent(member, volume_id, (*extents)[index]);
   }
   response.set_is_confirmed(is_confirmed);
-  const Version watermark = member.get_volume_state(volume_id).commit_state.get_watermark();
+  const CommitState& commit_state = member.get_volume_state(volume_id).commit_state;
+  const Version watermark = commit_state.has_exceptions() ? Version{} : commit_state.get_watermark();
   *response.mutable_watermark() = to_text(get_object_bytes(watermark));
   co_return response;
 }

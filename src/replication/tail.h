@@ -1,6 +1,6 @@
 #pragma once
 
-// The tail of a volume on a member: its extents whose versions are not settled.
+// The tail of a volume on a member: its extents whose versions are not settled, and those of the incomplete blocks.
 
 #include "replication/member.h"
 

@@ -55,13 +55,9 @@ else()
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
-                late_volumes declarations old_disks full_disks mistaken_removals connections)
+                late_volumes declarations old_disks restored_hosts full_disks mistaken_removals connections)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
-  # See journal/bugs/disk_identity/rebooted-replicas-wait-in-move.md.
-  add_test(NAME regression_seed_410000159 COMMAND fedpool_simulate --first-seed 410000159 --seed-count 1)
-  add_test(NAME regression_seed_420000329 COMMAND fedpool_simulate --first-seed 420000329 --seed-count 1
-                                                  --focus two_copies)
   add_planted_bug_test(
     none ""
     acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery

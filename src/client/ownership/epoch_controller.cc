@@ -152,6 +152,8 @@ Task<> EpochController::serve_epoch() {
   ++served_epoch_count_;
   epoch_opened_.notify_all();
   co_await sleep_for(runtime, 0s);  // The notified requests are admitted first.
+  TaskScope informer;
+  if (state_.commit_state.has_exceptions()) informer.spawn(inform_members(*ownership_));
 
   // A fence that reaches every member overwrites the void versions and drops the seals.
   const bool has_seals = !state_.commit_state.get_seals().empty();

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <map>
+
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
 #include "replication/member_calls.h"
@@ -56,6 +58,14 @@ proto::FenceRequest make_fence_request(const Ownership& ownership) {
   return request;
 }
 
+proto::SealRequest make_seal_request(const Ownership& ownership, const replication::CommitState& commit_state) {
+  proto::SealRequest request;
+  request.set_volume_id(to_number(ownership.get_state().volume_id));
+  request.set_epoch(ownership.get_epoch());
+  *request.mutable_commit_state() = commit_state.to_message();
+  return request;
+}
+
 class FenceRound {
  public:
   FenceRound(Ownership& ownership, FenceOptions options)
@@ -96,6 +106,10 @@ class FenceRound {
     }
     result_.has_quorum = has_quorum() && !ownership_.has_ended();
     result_.has_all_void_versions = sent_seals == state_.commit_state.get_seals();
+    MemberSet informed;
+    for (const auto& [index, commit_state] : member_states_)
+      informed[index] = commit_state.has_same_exceptions(state_.commit_state);
+    ownership_.set_informed_members(informed);
     co_return std::move(result_);
   }
 
@@ -121,6 +135,7 @@ class FenceRound {
       const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));
       if (!page) co_return;
       state_.commit_state.merge(response->commit_state());
+      if (!member_states_.contains(index)) member_states_[index].merge(response->commit_state());
       if (tail.empty()) is_current = response->is_current();
       tail.insert(tail.end(), page->begin(), page->end());
       if (page->size() < replication::kMaxListedExtents) break;
@@ -150,6 +165,7 @@ class FenceRound {
   proto::FenceRequest request_ = make_fence_request(ownership_);
   bool has_refusal_ = false;
   MemberSet taken_;  // Has granted the same epoch to another gateway.
+  std::map<size_t, replication::CommitState> member_states_;  // From before the round, by member index.
   FenceResult result_;
 };
 
@@ -172,10 +188,7 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index) {
 Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state) {
   OwnerState& state = ownership.get_state();
   const ShardRoute& route = ownership.get_route();
-  proto::SealRequest request;
-  request.set_volume_id(to_number(state.volume_id));
-  request.set_epoch(ownership.get_epoch());
-  *request.mutable_commit_state() = commit_state.to_message();
+  const proto::SealRequest request = make_seal_request(ownership, commit_state);
   proto::SealRequest sync_request = request;
   sync_request.set_syncs_host_record(!FEDPOOL_PLANTED_BUG("seal_without_host_record"));
   MemberSet sealed;
@@ -202,11 +215,26 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
       [&] { return route.get_all() & ~(recorded | full); });
   if (is_stored()) {
     state.commit_state.merge(request.commit_state());
+    ownership.set_informed_members(sealed);
     co_return absl::OkStatus();
   }
   if (lacks_space())
     co_return absl::ResourceExhaustedError(fmt::format("{} members have no space for the seal", full.count()));
   co_return absl::UnavailableError(fmt::format("only {} members stored the seal", sealed.count()));
+}
+
+Task<> inform_members(Ownership& ownership) {
+  replication::MemberCalls calls(ownership.get_runtime(), {}, [&](size_t index) -> Task<> {
+    const proto::SealRequest request = make_seal_request(ownership, ownership.get_state().commit_state);
+    const Status status = (co_await call_member(ownership, index, request)).status();
+    // Without any watermark, a member that lacks the space for the seal would run out of undo space too.
+    if (status.ok() || (absl::IsResourceExhausted(status) && co_await send_commit_state(ownership, index)))
+      ownership.set_informed_members((~ownership.get_uninformed_members()).set(index));
+  });
+  while (!ownership.has_ended()) {
+    calls.start_calls(ownership.get_uninformed_members() & ~ownership.get_stalled_members());
+    co_await ownership.get_uninformed_reply_condition().wait();
+  }
 }
 
 }  // namespace fedpool::client

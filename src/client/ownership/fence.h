@@ -29,4 +29,7 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index);
 // owner's. Fails with kResourceExhausted if only space is lacking.
 Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state);
 
+// Stores the owner's commit state on each uninformed member that replies, until the epoch ends.
+Task<> inform_members(Ownership& ownership);
+
 }  // namespace fedpool::client

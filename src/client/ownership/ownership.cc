@@ -43,8 +43,12 @@ replication::RequestHeader Ownership::make_header(replication::FrameType type) c
           .flags = state_.commit_state.has_aborted_writes() ? replication::RequestHeader::kAbortedWrites : uint8_t{0},
           .volume_id = state_.volume_id,
           .owner_id = state_.owner_id,
-          .version = replication::get_epoch_start(epoch_),
-          .watermark = state_.commit_state.get_watermark()};
+          .version = replication::get_epoch_start(epoch_)};
+}
+
+void Ownership::set_informed_members(MemberSet members) {
+  const bool is_safe = route_->is_write_quorum(members) || FEDPOOL_PLANTED_BUG("watermark_without_seal");
+  uninformed_members_ = is_safe ? MemberSet() : route_->get_all() & ~members;
 }
 
 void Ownership::end_epoch() {
@@ -70,6 +74,7 @@ void Ownership::send_release(MemberSet members, uint16_t probe_flags) const {
   header.probe_flags = probe_flags;
   for (const size_t index : MemberIndices(members)) {
     header.grant_id = route_->get_grant_id(index);
+    header.watermark = get_watermark(index);
     replication::send_request(route_->get_channel(index).get_link(), header);
   }
 }

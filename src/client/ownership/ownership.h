@@ -57,7 +57,12 @@ class Ownership : private RouteListener {
   [[nodiscard]] HedgePolicy& get_hedge_policy() const { return state_.locator.get_pool().hedge_policy; }
   [[nodiscard]] const ShardRoute& get_route() const { return *route_; }
   [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
+  // The watermark is left to the sender.
   [[nodiscard]] replication::RequestHeader make_header(replication::FrameType type) const;
+  // Returns the watermark that the member may be sent, which is zero while it is uninformed.
+  [[nodiscard]] Version get_watermark(size_t member_index) const {
+    return get_uninformed_members()[member_index] ? Version{} : state_.commit_state.get_watermark();
+  }
 
   [[nodiscard]] bool has_ended() const { return has_ended_; }
   void end_epoch();
@@ -76,7 +81,18 @@ class Ownership : private RouteListener {
   // The members that have answered neither the fence nor a later request. Such a member may still answer pings, while
   // its disk is stalled.
   [[nodiscard]] MemberSet get_stalled_members() const { return stalled_members_; }
-  void set_stalled(size_t member_index, bool is_stalled) { stalled_members_[member_index] = is_stalled; }
+  void set_stalled(size_t member_index, bool is_stalled) {
+    stalled_members_[member_index] = is_stalled;
+    if (!is_stalled && get_uninformed_members()[member_index]) uninformed_member_replied_.notify_all();
+  }
+
+  // The members that may lack the exceptions of the commit state, unless a write quorum has them. If a restored host
+  // loses those, a fence must not learn the watermark from another member either.
+  [[nodiscard]] MemberSet get_uninformed_members() const {
+    return state_.commit_state.has_exceptions() ? uninformed_members_ : MemberSet();
+  }
+  void set_informed_members(MemberSet members);
+  Condition& get_uninformed_reply_condition() { return uninformed_member_replied_; }
 
   // Records that a member has refused a write for lack of space.
   void record_full_member() { has_full_member_ = true; }
@@ -120,6 +136,7 @@ class Ownership : private RouteListener {
   MemberSet current_members_;
   MemberSet resumed_members_ = replication::select_resumed_members(state_.resumptions, *route_);
   MemberSet stalled_members_;
+  MemberSet uninformed_members_ = route_->get_all();
   MemberSet deleting_members_;
   bool has_ended_ = false;
   bool is_settled_ = false;
@@ -134,6 +151,7 @@ class Ownership : private RouteListener {
   IntrusiveList<Wakeup> wakeups_;
   Wakeup became_readable_{*this};
   Wakeup watermark_advanced_{*this};
+  Wakeup uninformed_member_replied_{*this};
 };
 
 using OwnershipPtr = std::shared_ptr<Ownership>;

@@ -56,6 +56,7 @@ class Settlement {
   IntrusiveList<SentWrite> sent_writes_;
   std::vector<BlockRange> requested_ranges_;
   std::vector<BlockRange> deferred_ranges_;
+  std::vector<BlockRange> stored_ranges_;
   SettlementPlan plan_;
   std::set<uint64_t> own_epochs_;  // Since the oldest tracked write.
   SpaceShortage shortage_;

@@ -139,6 +139,36 @@ VersionRange find_complete_versions(const SettlementInput& input) {
   return versions;
 }
 
+void check_incomplete_blocks(const SettlementInput& input, const replication::VersionReports& tails,
+                             SettlementPlan& plan) {
+  for (const BlockRange range : input.commit_state.get_incomplete_blocks()) {
+    bool is_complete = true;
+    for (const replication::MergedExtent& extent : merge_highest_versions(range, tails)) {
+      // A member that does not know the block to be incomplete lists no settled version of it.
+      const bool is_void = input.commit_state.is_void(extent.version);
+      const MemberSet holders = is_void || extent.version == Version{} ? MemberSet() : extent.holders;
+      is_complete &= input.quorum.is_write_quorum(holders & select_lasting_holders(input.quorum, extent.version));
+      // The first read decides a deferred version, and rewrite_ranges has any other unsettled one.
+      const bool is_decided =
+          is_void ? !input.commit_state.may_be_deferred(extent.version) : is_known_to_be_valid(input, extent.version);
+      if (is_decided && !input.quorum.is_majority(holders) && !FEDPOOL_PLANTED_BUG("trust_incomplete_blocks")) {
+        plan.minority_ranges.push_back(extent.blocks);
+      }
+    }
+    if (!is_complete) plan.incomplete_ranges.push_back(range);
+  }
+}
+
+std::vector<BlockRange> list_incomplete_blocks(const SettlementInput& input, const SettlementPlan& plan,
+                                               const RewriteResult& rewrites) {
+  std::vector<BlockRange> ranges = plan.incomplete_ranges;
+  if (input.commit_state.get_incomplete_through() > replication::get_epoch_start(input.epoch))
+    std::ranges::copy(rewrites.stored_ranges, std::back_inserter(ranges));
+  // After a complete fence, a deferred version with a majority is not sealed.
+  if (is_fence_complete(input)) std::ranges::copy(rewrites.deferred_ranges, std::back_inserter(ranges));
+  return merge_overlapping_ranges(std::move(ranges));
+}
+
 }  // namespace
 
 SettlementPlan plan_settlement(const SettlementInput& input) {
@@ -171,6 +201,7 @@ SettlementPlan plan_settlement(const SettlementInput& input) {
       plan.long_trims.push_back(extent);
     }
   }
+  check_incomplete_blocks(input, tails, plan);
   return plan;
 }
 
@@ -202,8 +233,12 @@ std::optional<CommitState> plan_seals(const SettlementInput& input, const Settle
     FEDPOOL_COVER("client.blocks_deferred");
     sealed.mark_incomplete(epoch_start);
   }
+  if (std::vector<BlockRange> ranges = list_incomplete_blocks(input, plan, rewrites);
+      ranges != sealed.get_incomplete_blocks()) {
+    sealed.set_incomplete_blocks(input.epoch, std::move(ranges));
+  }
   // A seal, and a rewrite without a write quorum, must be on record before the watermark passes them.
-  if (sealed.get_seals() == input.commit_state.get_seals() &&
+  if (sealed.has_same_exceptions(input.commit_state) &&
       std::max(get_last_sealed(sealed), sealed.get_incomplete_through()) <= sealed.get_watermark()) {
     return std::nullopt;
   }

@@ -40,6 +40,11 @@ struct SettlementPlan {
   std::vector<BlockRange> undecided_ranges;
   // The blocks with a void version, which are stored again only so that the seals can be dropped.
   std::vector<BlockRange> void_ranges;
+  // Those of the commit state's incomplete blocks that the tails do not show on a write quorum.
+  std::vector<BlockRange> incomplete_ranges;
+  // The settled blocks among those that the tails do not show on a majority. Each is read and stored again, so that a
+  // version which a restored host has left on a minority either regains its majority or is overwritten.
+  std::vector<BlockRange> minority_ranges;
   // The reads should include these members, whose versions a read quorum could miss and no seal will abort. If the
   // previous contents replaced such a version, its gateway would take those for a competing write.
   replication::MemberSet minority_holders;
@@ -53,6 +58,7 @@ struct RewriteResult {
   // The rewrite_ranges and undecided_ranges that are not stored again. Sorted and disjoint.
   std::vector<BlockRange> deferred_ranges;
   bool are_void_versions_replaced = false;
+  std::vector<BlockRange> stored_ranges;  // What the write_count writes cover, in any order.
 };
 
 SettlementPlan plan_settlement(const SettlementInput& input);

@@ -64,10 +64,10 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
   if (send_delay < kStallTime) header_.request_id |= kPromptFlag;
   if (header_.type == replication::FrameType::kWrite) {
     header_.request_id |= kWriteFlag;
-    header_.watermark = ownership_.get_state().commit_state.get_watermark();
     ownership_.get_route().get_channel(member_index).record_sent_write();
   }
   header_.grant_id = ownership_.get_route().get_grant_id(member_index);
+  header_.watermark = ownership_.get_watermark(member_index);
   header_.flags &= ~(replication::RequestHeader::kNoCopy | replication::RequestHeader::kNeedsFence);
   if (ownership_.get_resumed_members()[member_index]) header_.flags |= replication::RequestHeader::kNeedsFence;
   if (ownership_.get_route().get_relocations().in_other_rack[member_index]) {

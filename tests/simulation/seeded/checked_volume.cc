@@ -336,16 +336,40 @@ void CheckedVolume::forget_rolled_back_reads(const Rollback& rollback) {
   }
 }
 
-// The other effect of assumption A1: the first request after a failed write decides its outcome, and the rollback may
-// undo that decision. The write may then take effect late, but not after a later acknowledged one. Requires operations
-// of one block each.
+// Whether the rollback has erased a seal of `version` from a member of the shard of `write`, when the disks had it in
+// fewer racks than the pool has copies.
+bool CheckedVolume::has_lost_seal(const Rollback& rollback, const HistoryOperation& write, Version version) const {
+  const std::pair shard(pool_id_, map_block(write.first_sector / kSectorsPerBlock).shard_index);
+  bool is_erased = false;
+  std::set<std::string_view> racks;
+  for (const SimulatedServer& server : context_.cluster.get_servers()) {
+    for (const StoredSeal& seal : context_.durability.get_seals(server.get_name())) {
+      if (seal.completion_time > rollback.time || !seal.versions.contains(version) ||
+          seal.object_id.volume_id != VolumeId{layout_.volume_id()} ||
+          context_.control_plane.find_shard(seal.object_id.grant_id) != shard) {
+        continue;
+      }
+      racks.insert(seal.rack);
+      if (&server == rollback.server) is_erased = seal.completion_time > rollback.image_time;
+      break;
+    }
+  }
+  const TimePoint start_time{Duration(write.start_time)};
+  return is_erased && racks.size() < context_.copy_counts.get_requirement(pool_id_).get_min_count_since(start_time);
+}
+
+// The other effect of assumption A1: a seal decides the outcome of a failed write, and the rollback may undo that. The
+// write may then take effect late, but not after a later acknowledged one. Requires operations of one block each.
 void CheckedVolume::reopen_failed_writes(const Rollback& rollback) {
   const auto get_block = [](const HistoryOperation& operation) { return operation.first_sector / kSectorsPerBlock; };
   for (HistoryOperation& write : history_) {
     if (write.kind != Kind::kIndeterminateWrite || write.start_time > to_history_time(rollback.time)) continue;
     const Holders holders = find_holders(write, write.first_sector, rollback.time);
-    if (holders.version_by_server.empty() || (write.values.front() != 0 && holders.quorum_version != Version()))
+    const auto is_unsealed = [&](const auto& holder) { return has_lost_seal(rollback, write, holder.second); };
+    if (std::ranges::none_of(holders.version_by_server, is_unsealed) ||
+        (write.values.front() != 0 && holders.quorum_version != Version())) {
       continue;
+    }
     int64_t decision_time = kNoEndTime;
     int64_t overwrite_time = kNoEndTime;
     for (const HistoryOperation& other : history_) {

@@ -75,6 +75,7 @@ class CheckedVolume {
   [[nodiscard]] std::vector<ConnectionHistory> list_connection_histories() const;
   void forget_rolled_back_reads(const Rollback& rollback);
   void reopen_failed_writes(const Rollback& rollback);
+  [[nodiscard]] bool has_lost_seal(const Rollback& rollback, const HistoryOperation& write, Version version) const;
   // Returns where the value that `write` gives `sector` was durable at `time`.
   [[nodiscard]] Holders find_holders(const HistoryOperation& write, uint64_t sector, TimePoint time) const;
 

@@ -1,9 +1,13 @@
 #include "simulation/seeded/durability_monitor.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "base/log.h"
 #include "replication/replica_service.h"
+#include "replication/replication.pb.h"
+#include "replication/wire.h"
 
 namespace fedpool::simulation {
 
@@ -137,16 +141,61 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   store::BlockStore& store_;
 };
 
+class DurabilityMonitor::RecordingMetadata final : public store::MetadataStore {
+ public:
+  RecordingMetadata(const Simulation& simulation, Disk& disk, store::MetadataStore& store)
+      : simulation_(simulation), disk_(disk), store_(store) {}
+
+  Task<Status> commit_metadata_for(store::MetadataUse use, std::vector<store::MetadataChange> changes) override {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await store_.commit_metadata_for(use, changes));
+    for (const store::MetadataChange& change : changes) {
+      if (change.value && change.key.starts_with("replication/seals/")) record_seals(change.key, *change.value);
+    }
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> confirm_commits() override { return store_.confirm_commits(); }
+  std::optional<std::string> get_metadata(std::string_view key) const override { return store_.get_metadata(key); }
+  std::vector<std::pair<std::string, std::string>> list_metadata(std::string_view prefix) const override {
+    return store_.list_metadata(prefix);
+  }
+  uint64_t get_metadata_capacity_bytes() const override { return store_.get_metadata_capacity_bytes(); }
+  uint64_t get_metadata_space_bytes() const override { return store_.get_metadata_space_bytes(); }
+  uint64_t get_metadata_used_bytes() const override { return store_.get_metadata_used_bytes(); }
+  uint64_t get_max_commit_bytes() const override { return store_.get_max_commit_bytes(); }
+
+ private:
+  void record_seals(const std::string& key, const std::string& value) {
+    const std::vector<std::string> parts = absl::StrSplit(key, '/');
+    uint64_t grant_number = 0;
+    uint32_t volume_number = 0;
+    proto::CommitState state;
+    FEDPOOL_CHECK(parts.size() == 4 && absl::SimpleHexAtoi(parts[2], &grant_number) &&
+                      absl::SimpleAtoi(parts[3], &volume_number) && state.ParseFromString(value),
+                  "malformed seal with key={}", key);
+    for (const VersionRange versions : replication::decode_array<std::vector<VersionRange>>(to_bytes(state.seals()))) {
+      disk_.seals.push_back(
+          {{GrantId{grant_number}, VolumeId{volume_number}}, versions, simulation_.get_time(), disk_.rack});
+    }
+  }
+
+  const Simulation& simulation_;
+  Disk& disk_;
+  store::MetadataStore& store_;
+};
+
 void DurabilityMonitor::attach_server(server::ServerOptions& options) {
   Disk& disk = disks_[options.name];
   disk.server_name = options.name;
   disk.rack = options.rack;
   options.factories.open_store = std::bind_front(&DurabilityMonitor::open_store, this, std::ref(disk));
   options.factories.make_replica_host = [this, &disk](Runtime& runtime, rpc::Endpoint& endpoint,
-                                                      store::BlockStore& store, auto&&... arguments) {
+                                                      store::BlockStore& store, store::MetadataStore& metadata,
+ auto&&... arguments) {
     const Simulation& simulation = static_cast<SimulatedProcess&>(runtime).get_simulation();
     disk.recording_store = std::make_unique<RecordingStore>(simulation, *this, disk, store);
-    return replication::make_replica_host(runtime, endpoint, *disk.recording_store, arguments...);
+    disk.recording_metadata = std::make_unique<RecordingMetadata>(simulation, disk, metadata);
+    return replication::make_replica_host(runtime, endpoint, *disk.recording_store, *disk.recording_metadata, arguments...);
   };
 }
 

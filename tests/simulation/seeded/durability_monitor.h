@@ -22,6 +22,14 @@ struct StoredWrite {
   std::string rack;
 };
 
+// A seal that a store has reported as durable.
+struct StoredSeal {
+  store::ObjectId object_id;
+  VersionRange versions;
+  TimePoint completion_time;
+  std::string rack;
+};
+
 // Blocks that a store has reported as durable, or had when it was opened.
 struct StoredCopy {
   BlockRange blocks;
@@ -70,6 +78,10 @@ class DurabilityMonitor {
   [[nodiscard]] const std::vector<StoredWrite>& get_writes(const std::string& server_name) const {
     return disks_.at(server_name).writes;
   }
+  // In the order of completion. A seal is listed again with each commit that includes it.
+  [[nodiscard]] const std::vector<StoredSeal>& get_seals(const std::string& server_name) const {
+    return disks_.at(server_name).seals;
+  }
 
   // Empty from the replacement of a disk until its store is opened.
   [[nodiscard]] const StoredCopies& get_copies(const std::string& server_name) const {
@@ -81,11 +93,13 @@ class DurabilityMonitor {
 
  private:
   class RecordingStore;
+  class RecordingMetadata;
 
   struct Disk {
     std::string server_name;
     std::string rack;
     std::vector<StoredWrite> writes;
+    std::vector<StoredSeal> seals;
     std::map<store::ObjectId, Version> discarded_versions;
     StoredCopies copies;
     std::set<std::pair<store::ObjectId, uint64_t>> corrupt_blocks;
@@ -93,6 +107,7 @@ class DurabilityMonitor {
     bool is_corrupt = false;
     size_t replaced_write_count = 0;  // The first `writes` went to earlier images.
     std::unique_ptr<store::BlockStore> recording_store;
+    std::unique_ptr<store::MetadataStore> recording_metadata;
   };
 
   Task<Result<std::unique_ptr<store::Store>>> open_store(Disk& disk, Runtime& runtime, Device& device,

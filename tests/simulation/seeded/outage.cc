@@ -303,7 +303,8 @@ class Outage {
       return status.ok();
     });
     if (context_.scenario.loses_writes() || destroyed_servers_.empty() || random_.draw_bool(0.3)) return;
-    if (find_permitted_operator_step(context_) >= OperatorStep::kConfirmation) confirm_intact_disks(context_);
+    if (find_permitted_operator_step(context_) >= OperatorStep::kConfirmation && !context_.scenario.trusts_host_records)
+      confirm_intact_disks(context_);
     run_recovery(context_);
   }
 

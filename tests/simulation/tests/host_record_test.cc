@@ -1,7 +1,5 @@
 // What the host record shows about a disk after a reboot, and what `--trust-host-record` makes of a match.
 
-#include <gtest/gtest-spi.h>
-
 #include "base/disk_evidence.h"
 #include "simulation/runtime/planted_bug.h"
 #include "simulation/tests/pool_test_support.h"
@@ -387,30 +385,71 @@ TEST_P(BareMajority, RestoredHostPassesForAReboot) {
   EXPECT_EQ(read_after_rollback(/*restores_host=*/true), 1);
 }
 
-using BareMajorityOfThree = BareMajority;
-INSTANTIATE_TEST_SUITE_P(CopyCount, BareMajorityOfThree, testing::Values(3));
+// B's host is restored whole, and recovers from A while C is cut off from the other servers. Assumption A1 lets the
+// outcome of the write change, but only once.
+class RestoredHost : public BareMajority {
+ protected:
+  using Values = std::vector<std::optional<int>>;
 
-// The gateway counts the value 2 as settled, and so does not store it again when C alone returns it.
-TEST_P(BareMajorityOfThree, KnownIssueBlockAlternatesAfterARestoredHost) {
-  ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
-  SimulatedNetwork& network = cluster_.get_network();
-  ProcessList others;
-  for (const SimulatedServer* server : list_servers_except({server_c_})) others.push_back(&server->get_process());
-  network.partition({&server_c_->get_process()}, others);
-  const auto read_without = [&](const SimulatedServer* server) {
+  void cut_off_from_servers(SimulatedServer* server) {
+    ProcessList others;
+    for (const SimulatedServer* other : list_servers_except({server})) others.push_back(&other->get_process());
+    cluster_.get_network().partition({&server->get_process()}, others);
+  }
+
+  std::optional<int> read_without(const SimulatedServer* server, size_t gateway_index, uint64_t block_index = 0) {
+    SimulatedNetwork& network = cluster_.get_network();
     const PartitionId partition_id =
-        network.partition({&server->get_process()}, {&cluster_.get_gateways()[1].get_process()});
-    const std::optional<int> value = read_value(1);
+        network.partition({&server->get_process()}, {&cluster_.get_gateways()[gateway_index].get_process()});
+    const Result<Block> block = cluster_.read_block(pool_id_, block_index, gateway_index);
     network.heal(partition_id);
-    return value;
-  };
-  server_b_->crash(CrashKind::kPowerLoss);
-  server_b_->restore_host(image_);
-  start_servers(list_servers_except({server_c_}));
-  ASSERT_EQ(read_without(server_c_), 1);
-  const std::optional<int> value = read_without(server_a_);
-  const bool is_stable = read_without(server_c_) == value;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stable), "is_stable");
+    return block.ok() ? std::optional<int>(block->front()) : std::nullopt;
+  }
+
+  // Gateway 1 sends requests to A under the epoch that A has missed, and then crashes.
+  void use_absent_replica() {
+    start_servers({server_a_});
+    ASSERT_EQ(read_without(server_c_, 1, /*block_index=*/1), 0);
+    cluster_.advance_time(200ms);
+    cluster_.get_gateways()[1].crash();
+  }
+
+  Values read_after_restore(size_t gateway_index) {
+    cut_off_from_servers(server_c_);
+    server_b_->crash(CrashKind::kPowerLoss);
+    server_b_->restore_host(image_);
+    start_servers(list_servers_except({server_c_}));
+    Values values;
+    for (const SimulatedServer* absent : {server_c_, server_a_, server_c_})
+      values.push_back(read_without(absent, gateway_index));
+    return values;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(CopyCount, RestoredHost, testing::Values(3));
+
+TEST_P(RestoredHost, ValueThatHasDisappearedDoesNotReturn) {
+  ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
+  EXPECT_EQ(read_after_restore(1), Values({1, 1, 1}));
+}
+
+TEST_P(RestoredHost, DetectsIncompleteBlocksThatAreNotChecked) {
+  const auto planted_bug = enable_planted_bug("trust_incomplete_blocks");
+  ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
+  EXPECT_EQ(read_after_restore(1), Values({1, 2, 1}));
+}
+
+TEST_P(RestoredHost, ValueDoesNotReturnThroughAnotherGateway) {
+  ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
+  ASSERT_NO_FATAL_FAILURE(use_absent_replica());
+  EXPECT_EQ(read_after_restore(2), Values({1, 1, 1}));
+}
+
+TEST_P(RestoredHost, DetectsAWatermarkWithoutItsSeal) {
+  const auto planted_bug = enable_planted_bug("watermark_without_seal");
+  ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
+  ASSERT_NO_FATAL_FAILURE(use_absent_replica());
+  EXPECT_THAT(read_after_restore(2), testing::ElementsAre(1, 2, testing::_));
 }
 
 // Two copies on six servers in six racks, which are all voters.

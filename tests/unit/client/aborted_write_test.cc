@@ -418,7 +418,9 @@ TEST_F(AbortedWrite, PendingWriteIsNotReadBeforeItSurvivesTheRemovalOfAMajority)
   EXPECT_TRUE(std::ranges::equal(*simulation.run_task(writer.volume.read(0, expected.size())), expected));
 }
 
-TEST_F(AbortedWrite, KnownIssuePendingWriteIsReadAfterAConfigChange) {
+// A read may return a write that is still in progress. Only a confirmed recovery from the loss of both holders can take
+// that value back, which is assumption A3 of docs/guarantees.md.
+TEST_F(AbortedWrite, PendingWriteStaysVisibleOnceALaterEpochHasStoredItAgain) {
   create_shard(3, 0);
   Gateway& writer = add_gateway();
   commit_value(writer, 1);
@@ -428,7 +430,11 @@ TEST_F(AbortedWrite, KnownIssuePendingWriteIsReadAfterAConfigChange) {
   simulation.advance_time(1s);
   commit_config(replication::renew_config(config));
   simulation.advance_time(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_block(writer, kBlock), 1), "Which is: 2");
+  EXPECT_EQ(read_block(writer, kBlock), 2);
+  writer.process.pause();
+  servers[0].process.resume();
+  servers[2].process.pause();
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 2);
 }
 
 TEST_F(AbortedWrite, PendingWriteStaysVisibleOnceAnotherGatewayHasReadIt) {

@@ -96,5 +96,4 @@ Then 3 of 1,200 seeds remained (`--focus restored_hosts`), and no proof covers t
 it counts as settled after one holder has lost it. Reads return it whenever they ask the other holder, and the previous contents otherwise. That lasts until the
 block is overwritten, or the replicas synchronize with that holder present. A convergence does not ensure this, because each replica merges only a majority.
 
-This stays open (`BareMajorityOfThree.KnownIssueBlockAlternatesAfterARestoredHost`). Storing the version again on each such read would also slow every read
-of an intact bare majority. The likely fix is in the settlement: a fence that counts a rebooted member treats the incomplete versions as part of the tail, so that its seal voids them.
+[incomplete-blocks.md](incomplete-blocks.md) has the fix.

@@ -16,8 +16,9 @@ constexpr size_t kMaxAbortedWritesCount = 256;
 bool aborts_every_block(std::span<const AbortedWrites> list, VersionedRange write) {
   while (!write.blocks.empty()) {
     const uint64_t block = write.blocks.begin;
-    const auto writes = std::ranges::find_if(
-        list, [&](const AbortedWrites& other) { return other.aborts_any_block({write.version, {block, block + 1}}); });
+    const auto writes = std::ranges::find_if(list, [&](const AbortedWrites& other) {
+      return other.aborts_any_block({write.version, {block, block + 1}});
+    });
     if (writes == list.end()) return false;
     write.blocks.begin = find_extent(writes->reported, block).blocks.end;
   }
@@ -94,10 +95,19 @@ bool CommitState::may_have_incomplete(Version converged_through, VersionRange ve
          versions.through > complete_through_ && std::ranges::none_of(complete_ranges_, is_covering);
 }
 
-void CommitState::set_incomplete_blocks(uint64_t epoch, std::vector<BlockRange> ranges) {
+void CommitState::set_incomplete_blocks(uint64_t epoch, ExtentList extents) {
   if (epoch <= incomplete_blocks_epoch_) return;
   incomplete_blocks_epoch_ = epoch;
-  incomplete_blocks_ = std::move(ranges);
+  incomplete_blocks_ = std::move(extents);
+}
+
+bool CommitState::has_incomplete_rewrite(VersionedRange write) const {
+  for (uint64_t block = write.blocks.begin; block < write.blocks.end;) {
+    const Extent incomplete = find_extent(incomplete_blocks_, block);
+    if (incomplete.version <= write.version) return false;
+    block = incomplete.blocks.end;
+  }
+  return !aborts_any_block(write);
 }
 
 void CommitState::mark_complete(VersionRange versions) {
@@ -137,7 +147,7 @@ void CommitState::merge(const proto::CommitState& other) {
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.seals())), std::back_inserter(seals_));
   std::ranges::transform(other.aborted_writes(), std::back_inserter(aborted_writes_), AbortedWrites::from_message);
   set_incomplete_blocks(other.incomplete_blocks_epoch(),
-                        decode_array<std::vector<BlockRange>>(to_bytes(other.incomplete_blocks())));
+                        decode_extents(to_bytes(other.incomplete_blocks())).value_or(ExtentList()));
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
 }
 
@@ -150,7 +160,7 @@ proto::CommitState CommitState::to_message() const {
   *message.mutable_complete_through() = to_text(get_object_bytes(complete_through_));
   *message.mutable_complete_ranges() = to_text(get_array_bytes(complete_ranges_));
   for (const AbortedWrites& writes : aborted_writes_) *message.add_aborted_writes() = writes.to_message();
-  *message.mutable_incomplete_blocks() = to_text(get_array_bytes(incomplete_blocks_));
+  *message.mutable_incomplete_blocks() = encode_extents(incomplete_blocks_);
   message.set_incomplete_blocks_epoch(incomplete_blocks_epoch_);
   return message;
 }

@@ -55,10 +55,12 @@ class CommitState {
   // Whether a settled version within `versions` and since the last convergence may lack a write quorum.
   [[nodiscard]] bool may_have_incomplete(Version converged_through, VersionRange versions) const;
 
-  // The blocks whose settled version may lack a write quorum, so that a restored host can leave it on a minority. Sorted
-  // and disjoint. The list of the latest epoch replaces the others.
-  [[nodiscard]] const std::vector<BlockRange>& get_incomplete_blocks() const { return incomplete_blocks_; }
-  void set_incomplete_blocks(uint64_t epoch, std::vector<BlockRange> ranges);
+  // The blocks whose settled version may lack a write quorum, so that a restored host can leave it on a minority. Each
+  // extent has a version from which on the blocks have the settled contents. The list of the latest epoch counts.
+  [[nodiscard]] const ExtentList& get_incomplete_blocks() const { return incomplete_blocks_; }
+  void set_incomplete_blocks(uint64_t epoch, ExtentList extents);
+  // Whether no block of `write` is aborted, and a higher incomplete version has replaced each.
+  [[nodiscard]] bool has_incomplete_rewrite(VersionedRange write) const;
   // Whether the watermark is misleading without the seals and the incomplete blocks.
   [[nodiscard]] bool has_exceptions() const { return !seals_.empty() || !incomplete_blocks_.empty(); }
   [[nodiscard]] bool has_same_exceptions(const CommitState& other) const {
@@ -91,7 +93,7 @@ class CommitState {
   std::vector<VersionRange> complete_ranges_;  // Sorted and disjoint. Each ends within a seal.
   std::vector<VersionRange> seals_;
   std::vector<AbortedWrites> aborted_writes_;
-  std::vector<BlockRange> incomplete_blocks_;
+  ExtentList incomplete_blocks_;
   uint64_t incomplete_blocks_epoch_ = 0;
 };
 

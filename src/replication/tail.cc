@@ -24,10 +24,10 @@ Task<Result<ExtentList>> read_tail(Member& member, VolumeId volume_id, uint64_t 
     std::ranges::copy_if(*extents, std::back_inserter(*tail),
                          [&](const Extent& extent) { return extent.version <= commit_state.get_watermark(); });
   }
-  for (const BlockRange range : commit_state.get_incomplete_blocks()) {
-    if (!range.overlaps(blocks)) continue;
-    const Result<ExtentList> extents =
-        co_await member.read_stored_extents(volume_id, range.intersect(blocks), {.through = commit_state.get_watermark()});
+  for (const Extent& incomplete : commit_state.get_incomplete_blocks()) {
+    if (!incomplete.blocks.overlaps(blocks)) continue;
+    const Result<ExtentList> extents = co_await member.read_stored_extents(
+        volume_id, incomplete.blocks.intersect(blocks), {.through = commit_state.get_watermark()});
     if (!extents.ok()) co_return extents;
     std::ranges::copy_if(*extents, std::back_inserter(*tail),
                          [&](const Extent& extent) { return !commit_state.is_void(extent.version); });

@@ -60,4 +60,6 @@ in memory. After a restart of B and C, the first gateway aborted that value, and
 (`AbortedWrite.PendingWriteStaysVisibleOnceAnotherGatewayHasReadIt`). The commit is reverted. A fix needs a durable record of each such
 takeover, which gateways of 0.3.0 and 0.4.0 do not write.
 
-`AbortedWrite.KnownIssuePendingWriteIsReadAfterAConfigChange` shows the bug.
+That read breaks no guarantee: the write is still in progress, so it is linearizable, and the value stays while a majority survives
+(`AbortedWrite.PendingWriteStaysVisibleOnceALaterEpochHasStoredItAgain`). Only a confirmed recovery from the loss of both holders takes it back,
+which is [A3](../../../docs/guarantees.md#a3-a-confirmed-recovery).

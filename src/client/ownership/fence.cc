@@ -164,7 +164,7 @@ class FenceRound {
   FenceOptions options_;
   proto::FenceRequest request_ = make_fence_request(ownership_);
   bool has_refusal_ = false;
-  MemberSet taken_;  // Has granted the same epoch to another gateway.
+  MemberSet taken_;                                           // Has granted the same epoch to another gateway.
   std::map<size_t, replication::CommitState> member_states_;  // From before the round, by member index.
   FenceResult result_;
 };

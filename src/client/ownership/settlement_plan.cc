@@ -139,14 +139,19 @@ VersionRange find_complete_versions(const SettlementInput& input) {
   return versions;
 }
 
-void check_incomplete_blocks(const SettlementInput& input, const replication::VersionReports& tails,
-                             SettlementPlan& plan) {
-  for (const BlockRange range : input.commit_state.get_incomplete_blocks()) {
+replication::VersionReports make_tail_reports(const FenceReports& fence) {
+  replication::VersionReports tails;
+  for (const size_t index : MemberIndices(fence.granted)) tails.add_report(index, fence.tails[index]);
+  return tails;
+}
+
+void check_incomplete_blocks(const SettlementInput& input, SettlementPlan& plan) {
+  const replication::VersionReports tails = make_tail_reports(input.fence);
+  for (const Extent& incomplete : input.commit_state.get_incomplete_blocks()) {
     bool is_complete = true;
-    for (const replication::MergedExtent& extent : merge_highest_versions(range, tails)) {
-      // A member that does not know the block to be incomplete lists no settled version of it.
+    for (const replication::MergedExtent& extent : merge_highest_versions(incomplete.blocks, tails)) {
       const bool is_void = input.commit_state.is_void(extent.version);
-      const MemberSet holders = is_void || extent.version == Version{} ? MemberSet() : extent.holders;
+      const MemberSet holders = is_void || extent.version < incomplete.version ? MemberSet() : extent.holders;
       is_complete &= input.quorum.is_write_quorum(holders & select_lasting_holders(input.quorum, extent.version));
       // The first read decides a deferred version, and rewrite_ranges has any other unsettled one.
       const bool is_decided =
@@ -155,18 +160,35 @@ void check_incomplete_blocks(const SettlementInput& input, const replication::Ve
         plan.minority_ranges.push_back(extent.blocks);
       }
     }
-    if (!is_complete) plan.incomplete_ranges.push_back(range);
+    if (!is_complete) plan.incomplete_blocks.push_back(incomplete);
   }
 }
 
-std::vector<BlockRange> list_incomplete_blocks(const SettlementInput& input, const SettlementPlan& plan,
-                                               const RewriteResult& rewrites) {
-  std::vector<BlockRange> ranges = plan.incomplete_ranges;
-  if (input.commit_state.get_incomplete_through() > replication::get_epoch_start(input.epoch))
-    std::ranges::copy(rewrites.stored_ranges, std::back_inserter(ranges));
-  // After a complete fence, a deferred version with a majority is not sealed.
-  if (is_fence_complete(input)) std::ranges::copy(rewrites.deferred_ranges, std::back_inserter(ranges));
-  return merge_overlapping_ranges(std::move(ranges));
+// `sealed` is the commit state with the seals of this settlement.
+ExtentList list_incomplete_blocks(const SettlementInput& input, const SettlementPlan& plan,
+                                  const RewriteResult& rewrites, const CommitState& sealed) {
+  const Version epoch_start = replication::get_epoch_start(input.epoch);
+  ExtentList rewritten;
+  if (input.commit_state.get_incomplete_through() > epoch_start) {
+    for (const BlockRange range : merge_overlapping_ranges(rewrites.stored_ranges))
+      rewritten.push_back({range, replication::get_next_version(epoch_start)});
+  }
+  // After a complete fence, a deferred version with a majority stays valid.
+  ExtentList deferred;
+  for (const BlockRange range : rewrites.deferred_ranges) {
+    for (const Extent& extent : merge_highest_versions(range, make_tail_reports(input.fence))) {
+      if (!sealed.is_void(extent.version)) deferred.push_back({extent.blocks, extent.version});
+    }
+  }
+  replication::VersionReports lists;
+  lists.add_report(0, plan.incomplete_blocks);
+  lists.add_report(1, rewritten);
+  lists.add_report(2, deferred);
+  ExtentList extents;
+  for (const Extent& extent : merge_highest_versions(kAllBlocks, lists)) {
+    if (extent.version != Version{}) extents.push_back(extent);
+  }
+  return extents;
 }
 
 }  // namespace
@@ -177,8 +199,7 @@ SettlementPlan plan_settlement(const SettlementInput& input) {
                 "granted={:b} current={:b} is no read quorum", input.fence.granted.to_ulong(),
                 input.fence.current.to_ulong());
   const bool is_complete = is_fence_complete(input);
-  replication::VersionReports tails;
-  for (const size_t index : MemberIndices(input.fence.granted)) tails.add_report(index, input.fence.tails[index]);
+  const replication::VersionReports tails = make_tail_reports(input.fence);
   SettlementPlan plan{.complete_versions = find_complete_versions(input)};
   for (const replication::MergedExtent& extent : merge_highest_versions(kAllBlocks, tails)) {
     if (input.commit_state.is_void(extent.version)) {
@@ -201,7 +222,7 @@ SettlementPlan plan_settlement(const SettlementInput& input) {
       plan.long_trims.push_back(extent);
     }
   }
-  check_incomplete_blocks(input, tails, plan);
+  check_incomplete_blocks(input, plan);
   return plan;
 }
 
@@ -233,9 +254,9 @@ std::optional<CommitState> plan_seals(const SettlementInput& input, const Settle
     FEDPOOL_COVER("client.blocks_deferred");
     sealed.mark_incomplete(epoch_start);
   }
-  if (std::vector<BlockRange> ranges = list_incomplete_blocks(input, plan, rewrites);
-      ranges != sealed.get_incomplete_blocks()) {
-    sealed.set_incomplete_blocks(input.epoch, std::move(ranges));
+  if (ExtentList extents = list_incomplete_blocks(input, plan, rewrites, sealed);
+      extents != sealed.get_incomplete_blocks()) {
+    sealed.set_incomplete_blocks(input.epoch, std::move(extents));
   }
   // A seal, and a rewrite without a write quorum, must be on record before the watermark passes them.
   if (sealed.has_same_exceptions(input.commit_state) &&

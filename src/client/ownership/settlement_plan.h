@@ -41,7 +41,7 @@ struct SettlementPlan {
   // The blocks with a void version, which are stored again only so that the seals can be dropped.
   std::vector<BlockRange> void_ranges;
   // Those of the commit state's incomplete blocks that the tails do not show on a write quorum.
-  std::vector<BlockRange> incomplete_ranges;
+  ExtentList incomplete_blocks;
   // The settled blocks among those that the tails do not show on a majority. Each is read and stored again, so that a
   // version which a restored host has left on a minority either regains its majority or is overwritten.
   std::vector<BlockRange> minority_ranges;

@@ -178,7 +178,10 @@ void QuorumRead::maybe_resolve_versions(const HedgeTimer& timer) {
 // The first read of a deferred version may let it take effect, which needs no answer from an absent member.
 bool QuorumRead::can_store_again(const MergedExtent& extent) const {
   const OwnerState& state = ownership_.get_state();
-  if (!state.commit_state.is_awaiting_read({extent.version, extent.blocks})) return false;
+  // A read quorum lacks a rewrite only if a restored host has lost it. The version is then as if it had been deferred.
+  const VersionedRange write{extent.version, extent.blocks};
+  const bool is_rewrite_lost = excluded_.none() && state.commit_state.has_incomplete_rewrite(write);
+  if (!is_rewrite_lost && !state.commit_state.is_awaiting_read(write)) return false;
   if (replication::is_missing_on_read_only_replica(extent, route_)) return false;
   MemberSet with_space;  // A full member accepts zeros and overwrites.
   for (const size_t index : MemberIndices(reported_)) {

@@ -191,11 +191,12 @@ void DurabilityMonitor::attach_server(server::ServerOptions& options) {
   options.factories.open_store = std::bind_front(&DurabilityMonitor::open_store, this, std::ref(disk));
   options.factories.make_replica_host = [this, &disk](Runtime& runtime, rpc::Endpoint& endpoint,
                                                       store::BlockStore& store, store::MetadataStore& metadata,
- auto&&... arguments) {
+                                                      auto&&... arguments) {
     const Simulation& simulation = static_cast<SimulatedProcess&>(runtime).get_simulation();
     disk.recording_store = std::make_unique<RecordingStore>(simulation, *this, disk, store);
     disk.recording_metadata = std::make_unique<RecordingMetadata>(simulation, disk, metadata);
-    return replication::make_replica_host(runtime, endpoint, *disk.recording_store, *disk.recording_metadata, arguments...);
+    return replication::make_replica_host(runtime, endpoint, *disk.recording_store, *disk.recording_metadata,
+                                          arguments...);
   };
 }
 

@@ -1,5 +1,6 @@
 // Checks the settlement of one block against the promises, for every distribution of its unsettled writes, every fence,
-// every outcome of the rewrite, and every later read quorum before and after the next convergence.
+// every outcome of the rewrite, and every later read quorum before and after the next convergence. After a
+// rewrite without a write quorum, it also restores each holder to its earlier state and checks the next settlement.
 
 #include "client/ownership/settlement_plan.h"
 
@@ -144,6 +145,7 @@ class SettlementModel {
       if (std::optional<CommitState> sealed = plan_seals(input, plan, rewrites)) next.commit_state = *std::move(sealed);
       next.commit_state.advance_watermark({epoch_, rewrites.write_count});
       check_later_reads(next);
+      if (rewrites.write_count > 0 && !quorum_.is_write_quorum(next.holders[kRewriteIndex])) check_restored_hosts(next);
     };
     if (plan.rewrite_ranges.empty()) return seal_block(state, {});
 
@@ -156,11 +158,33 @@ class SettlementModel {
         next.rewritten_value = value;
         next.holders[kRewriteIndex] = holders;
         if (!quorum_.is_write_quorum(holders)) next.commit_state.mark_incomplete(get_version(kRewriteIndex));
-        seal_block(next, {.write_count = 1});
+        seal_block(next, {.write_count = 1, .stored_ranges = {kBlock}});
       }
     }
     state.is_deferred = true;
     seal_block(state, {.deferred_ranges = plan.rewrite_ranges});
+  }
+
+  // Unless the next settlement overwrites the block, all majorities must agree on it.
+  void check_restored_hosts(const State& settled) {
+    for (const size_t restored_index : MemberIndices(settled.holders[kRewriteIndex])) {
+      State state = settled;
+      state.holders[kRewriteIndex].reset(restored_index);
+      std::set<Version> versions;
+      for (const MemberSet members : majorities_) versions.insert(resolve_block(state, quorum_, members).version);
+      for (const MemberSet granted : majorities_) {
+        FenceReports fence{granted, granted, std::vector<ExtentList>(quorum_.get_members().size()), true};
+        for (const size_t member_index : MemberIndices(granted)) {
+          const size_t index = find_visible_write(state, member_index);
+          if (state.holders[index][member_index]) fence.tails[member_index].push_back({kBlock, get_version(index)});
+        }
+        const SettlementPlan plan = plan_settlement({quorum_, epoch_ + 1, fence, state.commit_state, {}});
+        if (versions.size() > 1 && plan.minority_ranges.empty() && violation_.empty()) {
+          violation_ = fmt::format("a block alternates: member {} of holders={:b} is restored before granted={:b}",
+                                   restored_index, settled.holders[kRewriteIndex].to_ulong(), granted.to_ulong());
+        }
+      }
+    }
   }
 
   // Returns the state after a read of `members`.
@@ -255,6 +279,12 @@ TEST_P(SettlementWithPlantedBug, BreaksAPromise) {
   const std::string violation = SettlementModel({2, 1, 1}, /*is_config_renewed=*/true).find_violation();
   EXPECT_NE(violation, "");
   RecordProperty("violation", violation);
+}
+
+TEST(SettlementAfterARestoredHost, DetectsIncompleteBlocksThatAreNotChecked) {
+  const auto planted_bug = simulation::enable_planted_bug("trust_incomplete_blocks");
+  EXPECT_TRUE(
+      SettlementModel({3, 0, 1}, /*is_config_renewed=*/false).find_violation().starts_with("a block alternates"));
 }
 
 }  // namespace

@@ -340,7 +340,7 @@ std::optional<std::string> Member::make_seal_record(const CommitState& commit_st
     if (decode_object<Version>(to_bytes(*version)) == Version{}) version->clear();
   }
   const Version converged_through = get_config_start(quorum_ ? get_config().converged_number() : 0);
-  const bool is_needed = !message.seals().empty() || commit_state.get_incomplete_through() > converged_through;
+  const bool is_needed = commit_state.has_exceptions() || commit_state.get_incomplete_through() > converged_through;
   return is_needed ? std::optional(message.SerializeAsString()) : std::nullopt;
 }
 

@@ -35,6 +35,7 @@ Task<Result<PoolFinder::Lookup>> PoolFinder::find_pool(std::string pool_name, st
 Task<Result<PoolFinder::Answer>> PoolFinder::request_layout(std::string pool_name, Entry& entry) {
   directory::LayoutQuery query;
   query.set_requires_confirmation(true);
+  query.set_accepts_unverified(true);
   if (entry.pool) *query.mutable_selection() = entry.pool->select_changed_shards();
   query.mutable_selection()->mutable_volume_names()->Assign(entry.volume_names.begin(), entry.volume_names.end());
   directory::LayoutResult response = co_await directory_.find_layout(pool_name, std::move(query));
@@ -48,7 +49,7 @@ Task<Result<PoolFinder::Answer>> PoolFinder::request_layout(std::string pool_nam
   } else {
     entry.pool =
         std::make_shared<PoolSession>(gateway_, std::move(layout), [this, pool_name](proto::LayoutSelection selection) {
-          return directory_.fetch_layout(pool_name, std::move(selection));
+          return directory_.fetch_layout(pool_name, std::move(selection), /*is_repeated=*/true);
         });
   }
   FEDPOOL_CO_RETURN_IF_ERROR(entry.pool->check_revision(answer.lookup.layout_revision));

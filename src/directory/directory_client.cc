@@ -1,6 +1,5 @@
 #include "directory/directory_client.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "base/test_hooks.h"
@@ -21,6 +20,8 @@ namespace {
 
 // Covers the detection of a failed manager and one election.
 constexpr Duration kFailoverTimeout = 2s;
+// Longer than the interval of the lookups of a gateway that finds no manager.
+constexpr Duration kOutageRetention = 30s;
 constexpr Duration kPromptTimeout = 300ms;
 constexpr Duration kMovedPoolSearchInterval = 10s;
 // A fleet search lists every server and may call each. It waits as long as that takes at this rate.
@@ -56,10 +57,6 @@ class DirectoryClient::Implementation {
                                              std::function<Task<LayoutResult>()> find,
                                              std::function<bool()> is_sufficient) {
     const TimePoint start_time = runtime_.get_time();
-    std::optional<std::multiset<std::string>::iterator> verification;
-    const absl::Cleanup end_verification = [&] {
-      if (verification) verified_pool_names_.erase(*verification);
-    };
     rpc::RetryPolicy search_retry(runtime_, endpoint_, rpc::Priority::kBackground);
     for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kForeground);;) {
       LayoutResult answer = co_await find();
@@ -71,10 +68,6 @@ class DirectoryClient::Implementation {
         const bool is_usable = elapsed_time >= kFailoverTimeout && !answer->is_from_restarted_server() &&
                                !answer->lacks_majority() && is_sufficient();
         if (answer->is_from_manager() || (is_usable && !answer->is_unverified())) co_return answer;
-        if (elapsed_time >= kFailoverTimeout && answer->is_unverified() && !verification) {
-          verification = verified_pool_names_.insert(pool_name);
-          continue;
-        }
         answer = absl::UnavailableError(
             fmt::format("pool '{}' has no manager; a majority of its voters must be running", pool_name));
       }
@@ -89,10 +82,24 @@ class DirectoryClient::Implementation {
   }
 
   Task<LayoutResult> find_layout(std::string pool_name, LayoutQuery query) {
-    query.set_requires_verification(query.requires_confirmation() && verified_pool_names_.contains(pool_name));
     const TimePoint start_time = runtime_.get_time();
+    std::erase_if(outages_,
+                  [&](const auto& entry) { return start_time > entry.second.lookup_time + kOutageRetention; });
     for (rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kBackground);; co_await retry.wait()) {
-      if (auto layout = co_await run_lookup(pool_name, query, start_time)) co_return *std::move(layout);
+      const auto outage = outages_.find(pool_name);
+      const Duration election_time =
+          endpoint_.get_round_trip().extend_delay(kFailoverTimeout, 2 * rpc::kTimeoutRoundTripCount);
+      if (runtime_.get_time() >= (outage != outages_.end() ? outage->second.start_time : start_time) + election_time) {
+        query.clear_accepts_unverified();
+      }
+      std::optional<LayoutResult> answer = co_await run_lookup(pool_name, query, start_time);
+      if (!answer) continue;
+      if (answer->ok() && answer->value().is_from_manager()) {
+        outages_.erase(pool_name);
+      } else if (answer->ok()) {
+        outages_.try_emplace(pool_name, Outage{start_time}).first->second.lookup_time = runtime_.get_time();
+      }
+      co_return *std::move(answer);
     }
   }
 
@@ -283,6 +290,12 @@ class DirectoryClient::Implementation {
   }
 
  private:
+  // A series of lookups of one pool that no manager has answered.
+  struct Outage {
+    TimePoint start_time;
+    TimePoint lookup_time;  // When the latest one ended.
+  };
+
   [[nodiscard]] Duration get_search_delay(uint64_t server_count) const {
     const Duration delay = membership::FleetSize(server_count).get_shared_interval(kSearchedServersPerSecond);
     return endpoint_.get_round_trip().extend_delay(delay, 4 * rpc::kTimeoutRoundTripCount);
@@ -347,7 +360,7 @@ class DirectoryClient::Implementation {
   std::shared_ptr<consensus::LeaderClient> leader_client_;
   bool is_location_stale_ = true;
   LayoutFinder finder_;
-  std::multiset<std::string> verified_pool_names_;         // Of the lookups that no longer wait for a manager.
+  std::map<std::string, Outage> outages_;                  // By pool name.
   std::map<uint64_t, TimePoint> moved_pool_search_times_;  // The earliest next search, by pool_id.
 };
 
@@ -366,8 +379,10 @@ Task<LayoutResult> DirectoryClient::find_layout(std::string pool_name, LayoutQue
   return implementation_->find_layout(std::move(pool_name), std::move(query));
 }
 
-Task<Result<proto::PoolLayout>> DirectoryClient::fetch_layout(std::string pool_name, proto::LayoutSelection selection) {
+Task<Result<proto::PoolLayout>> DirectoryClient::fetch_layout(std::string pool_name, proto::LayoutSelection selection,
+                                                              bool is_repeated) {
   LayoutQuery query;
+  query.set_accepts_unverified(is_repeated);
   *query.mutable_selection() = std::move(selection);
   LayoutResult answer = co_await find_layout(std::move(pool_name), std::move(query));
   FEDPOOL_CO_RETURN_IF_ERROR(answer.status());
@@ -385,6 +400,7 @@ Task<Result<proto::PoolLayout>> DirectoryClient::fetch_current_layout(std::strin
                                                                       proto::LayoutSelection selection) {
   LayoutQuery query;
   query.set_requires_confirmation(true);
+  query.set_accepts_unverified(true);
   *query.mutable_selection() = std::move(selection);
   LayoutResult answer = co_await wait_for_current_layout(
       pool_name, kLeaderTimeout, [&] { return find_layout(pool_name, query); }, [] { return true; });

@@ -36,10 +36,13 @@ class DirectoryClient {
 
   // Returns the manager's layout if it answers promptly, otherwise the newest from a voter or member, which may lack
   // committed changes. Needs no manager, pool quorum or directory. Fails with kNotFound only if the directory
-  // confirms that there is no such pool. Never returns to a pool that it knows to be deleted.
+  // confirms that there is no such pool. Never returns to a pool that it knows to be deleted. Honors
+  // accepts_unverified only until the lookups of the pool have found no manager for the time of an election.
   Task<LayoutResult> find_layout(std::string pool_name, LayoutQuery query);
   // As find_layout(), without confirmation. By default the layout has all shards and no volumes.
-  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name, proto::LayoutSelection selection = {});
+  // `is_repeated` sets accepts_unverified.
+  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name, proto::LayoutSelection selection = {},
+                                               bool is_repeated = false);
   // Repeats `find`, a call of find_layout() with confirmation, for up to `timeout`, until the answer has every change
   // that was committed before the call. If the pool has no manager after the time of an election, accepts the last
   // known layout instead, provided that `is_sufficient()`.

@@ -10,7 +10,7 @@
 namespace fedpool::directory {
 namespace {
 
-// A member, or a voter without a leader, first collects the parts of the layout from all members.
+// A member, or a voter without a leader, may first collect the parts of the layout from all members.
 constexpr rpc::GatherOptions kQueryOptions = {.hedge_delay = rpc::kHedgeDelay,
                                               .grace_period = 50ms,
                                               .timeout = rpc::kCallTimeout,

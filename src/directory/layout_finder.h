@@ -14,7 +14,7 @@ namespace fedpool::directory {
 
 using LayoutAnswer = std::optional<proto::GetPoolLayoutRequest::Response>;
 
-// A request in which only requires_confirmation and selection are set.
+// A request in which only requires_confirmation, accepts_unverified and selection are set.
 using LayoutQuery = proto::GetPoolLayoutRequest;
 
 // Merges two answers about one pool. The manager's answer, or else the higher revision, supplies all but the configs.

@@ -22,7 +22,7 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
     co_return make_unknown_pool_error();
   }
   if (request.has_required_shard_index()) {
-    const proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX);
+    const proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX, /*has_roster_members=*/false);
     if (std::ranges::count(part.configs(), request.required_shard_index(), &proto::ShardConfig::shard_index) == 0)
       co_return absl::NotFoundError("this server has left the shard");
   }
@@ -31,12 +31,14 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
   response.set_is_from_manager(voter != nullptr && voter->get_manager() != nullptr);
   // A voter that has restarted or was cut off may lack a volume. An attached gateway needs only newer configs, and in
   // an overload all gateways ask for those at once.
-  const bool accepts_stale_voter =
-      !request.requires_confirmation() && server_.endpoint.get_round_trip().is_overloaded();
-  if (voter != nullptr && !request.requires_verification() &&
-      (voter->get_group().is_current() || accepts_stale_voter)) {
+  const bool is_voter_sufficient =
+      voter != nullptr && !request.requires_confirmation() &&
+      (voter->get_group().is_current() || server_.endpoint.get_round_trip().is_overloaded());
+  if (is_voter_sufficient || request.accepts_unverified()) {
     response.set_is_unverified(true);
-    *response.mutable_layout() = voter->make_layout(selection);
+    *response.mutable_layout() =
+        voter != nullptr ? voter->make_layout(selection) : load_stored_layout(pool_id, selection);
+    if (response.layout().revision() == 0) co_return make_unknown_pool_error();
   } else {
     const auto call = collections_.acquire_value(pool_id);
     if (!*call) call->emplace(server_.runtime);
@@ -57,6 +59,18 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
   co_return response;
 }
 
+proto::PoolLayout LayoutService::load_stored_layout(PoolId pool_id, const proto::LayoutSelection& selection) const {
+  proto::LayoutPart part = agent_.load_part(pool_id, 0, /*has_roster_members=*/false);
+  *part.mutable_catalog()->mutable_voters() = part.roster().voters();
+  part.mutable_catalog()->mutable_shards()->Swap(part.mutable_configs());
+  return select_parts(Collection(std::move(*part.mutable_catalog())), selection);
+}
+
+LayoutService::Collection::Collection(proto::PoolLayout layout) : header(std::move(layout)) {
+  lists.mutable_volumes()->Swap(header.mutable_volumes());
+  lists.mutable_shards()->Swap(header.mutable_shards());
+}
+
 Task<Result<LayoutService::Collection>> LayoutService::collect_parts(PoolId pool_id) {
   const PoolVoter* voter = find_voter_(pool_id);
   proto::PoolLayout layout = voter != nullptr && !voter->needs_recovery() ? voter->make_layout() : proto::PoolLayout();
@@ -67,10 +81,9 @@ Task<Result<LayoutService::Collection>> LayoutService::collect_parts(PoolId pool
   *part.mutable_roster()->add_members() = server_.get_local_server();
   FEDPOOL_COVER("pool.layout_without_manager");
   CollectedLayout collected = co_await collect_layout(server_, std::move(layout), part.roster(), kCollectionTimeout);
-  Collection collection{.has_majority = collected.has_majority()};
-  collection.header = std::move(collected.layout);
-  collection.lists.mutable_volumes()->Swap(collection.header.mutable_volumes());
-  collection.lists.mutable_shards()->Swap(collection.header.mutable_shards());
+  const bool has_majority = collected.has_majority();
+  Collection collection(std::move(collected.layout));
+  collection.has_majority = has_majority;
   co_return collection;
 }
 

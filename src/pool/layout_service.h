@@ -15,16 +15,20 @@ class LayoutService {
                 std::function<const PoolVoter*(PoolId)> find_voter)
       : server_(server), agent_(agent), find_voter_(std::move(find_voter)) {}
 
-  // Confirms no manager, and ignores the pool that `request` names.
+  // Confirms no manager, and ignores the pool that `request` names. Clear requires_confirmation if it is met.
   ResponseTask<proto::GetPoolLayoutRequest> find_layout(PoolId pool_id, proto::GetPoolLayoutRequest request);
 
  private:
   struct Collection {
+    explicit Collection(proto::PoolLayout layout);
+
     proto::PoolLayout header;
     proto::PoolLayout lists;  // Has only the volumes and the shards.
     bool has_majority = false;
   };
 
+  // Has only the shards in which this server has a grant.
+  [[nodiscard]] proto::PoolLayout load_stored_layout(PoolId pool_id, const proto::LayoutSelection& selection) const;
   Task<Result<Collection>> collect_parts(PoolId pool_id);
   [[nodiscard]] proto::PoolLayout select_parts(const Collection& collection,
                                                const proto::LayoutSelection& selection) const;

@@ -176,7 +176,7 @@ PoolId PoolService::find_pool_id(const proto::GetPoolLayoutRequest& request) con
 ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::GetPoolLayoutRequest request) {
   const PoolId pool_id = find_pool_id(request);
   const bool may_answer_as_manager = !request.requires_confirmation() || co_await confirm_manager(pool_id);
-  if (may_answer_as_manager) request.clear_requires_verification();
+  if (may_answer_as_manager) request.clear_requires_confirmation();
   auto response = co_await layouts_.find_layout(pool_id, request);
   FEDPOOL_CO_RETURN_IF_ERROR(response.status());
   if (request.requires_majority() && response->lacks_majority()) {
@@ -201,8 +201,8 @@ ResponseTask<proto::ReportTrafficRequest> PoolService::relay_report(proto::Repor
   if (const PoolVoter* voter = find_voter(pool_id)) {
     if (const auto leader = voter->get_group().get_leader()) addresses.push_back(leader->address());
   } else {
-    const proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX);
-    for (const proto::ServerRef& server : part.roster().voters()) addresses.push_back(server.address());
+    const proto::PoolRoster roster = agent_.load_roster(pool_id);
+    for (const proto::ServerRef& server : roster.voters()) addresses.push_back(server.address());
   }
   proto::RelayTrafficRequest request;
   request.set_pool_id(report.pool_id());

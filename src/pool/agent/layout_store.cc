@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "pool/roster.h"
 #include "replication/stored_config.h"
 #include "replication/volume_layout.h"
 #include "runtime/condition.h"
@@ -101,7 +102,16 @@ void LayoutStore::save_volume(PoolId pool_id, proto::VolumeLayout volume) {
 }
 
 void LayoutStore::save_roster(PoolId pool_id, const proto::PoolRoster& roster) {
-  if (roster.term() >= load_roster(pool_id).term()) set_value(make_key(pool_id, "roster"), roster.SerializeAsString());
+  if (roster.term() < load_roster(pool_id).term()) return;
+  set_value(make_key(pool_id, "roster"), roster.SerializeAsString());
+  roster_cache_.erase(pool_id);
+}
+
+void LayoutStore::save_roster_changes(PoolId pool_id, proto::PoolRoster changes, const proto::RosterBase& base) {
+  const proto::PoolRoster stored = load_whole_roster(pool_id);
+  if (stored.members_digest() != base.members_digest()) return;
+  apply_roster_base(changes, base, stored);
+  save_roster(pool_id, changes);
 }
 
 void LayoutStore::save_config(const proto::ShardConfig& config) {
@@ -119,6 +129,7 @@ void LayoutStore::erase_config(PoolId pool_id, uint32_t shard_index) {
 
 void LayoutStore::erase_pool(PoolId pool_id) {
   for (const std::string& key : list_keys(make_key(pool_id, ""))) set_value(key, std::nullopt);
+  roster_cache_.erase(pool_id);
 }
 
 proto::PoolLayout LayoutStore::load_catalog_index(PoolId pool_id) const {
@@ -140,20 +151,30 @@ proto::VolumeLayout LayoutStore::load_volume(PoolId pool_id, VolumeId volume_id)
 }
 
 proto::PoolRoster LayoutStore::load_roster(PoolId pool_id) const {
-  return load_message<proto::PoolRoster>(make_key(pool_id, "roster"));
+  if (const auto cached = roster_cache_.find(pool_id); cached != roster_cache_.end()) return cached->second;
+  proto::PoolRoster roster = load_whole_roster(pool_id);
+  if (roster.members().empty()) return roster;
+  roster.clear_members();
+  return roster_cache_[pool_id] = roster;  // A copy, because a cleared message keeps its memory.
+}
+
+proto::PoolRoster LayoutStore::load_whole_roster(PoolId pool_id) const {
+  auto roster = load_message<proto::PoolRoster>(make_key(pool_id, "roster"));
+  roster.set_members_digest(compute_members_digest(roster));
+  return roster;
 }
 
 proto::ShardConfig LayoutStore::load_config(PoolId pool_id, uint32_t shard_index) const {
   return load_message<proto::ShardConfig>(make_config_key(pool_id, shard_index));
 }
 
-proto::LayoutPart LayoutStore::load_part(PoolId pool_id, uint64_t known_revision) const {
+proto::LayoutPart LayoutStore::load_part(PoolId pool_id, uint64_t known_revision, bool has_roster_members) const {
   proto::LayoutPart part;
   proto::PoolLayout catalog = load_catalog_index(pool_id);
   catalog.clear_volumes();
   if (catalog.revision() > known_revision) catalog = load_catalog(pool_id);
   if (catalog.revision() > 0) *part.mutable_catalog() = std::move(catalog);
-  *part.mutable_roster() = load_roster(pool_id);
+  *part.mutable_roster() = has_roster_members ? load_whole_roster(pool_id) : load_roster(pool_id);
   for (const std::string& key : list_keys(make_key(pool_id, "config/"))) {
     *part.add_configs() = load_message<proto::ShardConfig>(key);
   }

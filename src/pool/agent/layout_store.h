@@ -26,6 +26,8 @@ class LayoutStore {
   void save_config(const proto::ShardConfig& config);
   // `changes` has only the volumes that differ from those of the stored catalog. Returns the new catalog index.
   proto::PoolLayout save_catalog_changes(proto::PoolLayout changes, const std::set<uint32_t>& deleted_ids);
+  // `changes` has only the members that differ from `base`. Does nothing unless the stored roster is that base.
+  void save_roster_changes(PoolId pool_id, proto::PoolRoster changes, const proto::RosterBase& base);
   void erase_config(PoolId pool_id, uint32_t shard_index);
   void erase_pool(PoolId pool_id);
   // Makes the changes so far durable without the delay. Fails only if those of `pool_id` do.
@@ -34,12 +36,14 @@ class LayoutStore {
   // These return an empty message if none is stored.
   [[nodiscard]] proto::PoolLayout load_catalog(PoolId pool_id) const;
   [[nodiscard]] proto::VolumeLayout load_volume(PoolId pool_id, VolumeId volume_id) const;
+  // Omits the members.
   [[nodiscard]] proto::PoolRoster load_roster(PoolId pool_id) const;
   [[nodiscard]] proto::ShardConfig load_config(PoolId pool_id, uint32_t shard_index) const;
   // Its volumes have only their volume_id.
   [[nodiscard]] proto::PoolLayout load_catalog_index(PoolId pool_id) const;
   // The catalog has no volumes unless its revision is above `known_revision`.
-  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision = 0) const;
+  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision = 0,
+                                            bool has_roster_members = true) const;
   [[nodiscard]] std::set<PoolId> list_pools() const;
   // Returns by how much the catalogs may grow.
   [[nodiscard]] uint64_t get_free_bytes() const {
@@ -51,6 +55,7 @@ class LayoutStore {
   template <typename Message>
   [[nodiscard]] Message load_message(const std::string& key) const;
   [[nodiscard]] std::set<std::string> list_keys(const std::string& prefix) const;
+  [[nodiscard]] proto::PoolRoster load_whole_roster(PoolId pool_id) const;
   void save_volume(PoolId pool_id, proto::VolumeLayout volume);
   void set_value(std::string key, std::optional<std::string> value);
   void request_flush();
@@ -61,6 +66,7 @@ class LayoutStore {
   Scheduler& scheduler_;
   store::MetadataStore& metadata_;
   std::map<std::string, std::optional<std::string>> pending_changes_;
+  mutable std::map<PoolId, proto::PoolRoster> roster_cache_;  // The results of load_roster().
   uint64_t started_flush_count_ = 0;
   uint64_t finished_flush_count_ = 0;
   bool is_flush_requested_ = false;

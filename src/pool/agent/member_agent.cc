@@ -345,9 +345,9 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
   const PoolId pool_id{request.pool_id()};
   proto::GetLayoutPartRequest::Response response;
   if (request.awaited_revision() != 0) {
+    FEDPOOL_COVER("pool.catalog_awaited");
     const TimePoint deadline = context_.server.runtime.get_time() + rpc::kCallTimeout;
-    while (pools_.contains(pool_id) &&
-           context_.layout_store.load_catalog_index(pool_id).revision() < request.awaited_revision()) {
+    while (pools_.contains(pool_id) && pools_.at(pool_id).get_catalog_revision() < request.awaited_revision()) {
       if (!co_await context_.catalog_changed.wait_until(deadline)) {
         co_return absl::UnavailableError(
             fmt::format("awaited_revision={} has not arrived", request.awaited_revision()));
@@ -364,7 +364,8 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
     *response.mutable_report() =
         pools_.contains(pool_id) ? pools_.at(pool_id).make_report() : context_.make_empty_report();
   }
-  if (proto::LayoutPart part = load_part(pool_id, request.known_revision()); part.has_catalog()) {
+  if (proto::LayoutPart part = load_part(pool_id, request.known_revision(), request.requests_roster_members());
+      part.has_catalog()) {
     if (part.catalog().revision() <= request.known_revision()) part.clear_catalog();
     *response.mutable_part() = std::move(part);
   }

@@ -44,8 +44,9 @@ class MemberAgent {
   [[nodiscard]] std::map<PoolId, std::string> list_pools() const;
   [[nodiscard]] std::optional<PoolId> find_pool_id(std::string_view pool_name) const;
   // Has no catalog if this server is no member of the pool.
-  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision) const {
-    return layout_store_.load_part(pool_id, known_revision);
+  [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision,
+                                            bool has_roster_members = true) const {
+    return layout_store_.load_part(pool_id, known_revision, has_roster_members);
   }
 
  private:

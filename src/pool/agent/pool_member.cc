@@ -111,7 +111,11 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
     apply_catalog(
         context_.layout_store.save_catalog_changes(changes.catalog(), {deleted_ids.begin(), deleted_ids.end()}));
   }
-  if (changes.has_roster()) context_.layout_store.save_roster(pool_id_, changes.roster());
+  if (update.has_roster_base()) {
+    context_.layout_store.save_roster_changes(pool_id_, changes.roster(), update.roster_base());
+  } else if (changes.has_roster()) {
+    context_.layout_store.save_roster(pool_id_, changes.roster());
+  }
   for (const proto::ShardConfig& config : changes.configs()) {
     context_.layout_store.save_config(config);
     context_.replica_host.apply_config(config);
@@ -159,6 +163,7 @@ void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
 proto::MemberReport PoolMember::make_report(uint64_t base_sequence) {
   proto::MemberReport report = context_.make_empty_report();
   report.set_catalog_revision(catalog_revision_);
+  report.set_roster_digest(context_.layout_store.load_roster(pool_id_).members_digest());
   for (const GrantId grant_id : grant_ids_) {
     const auto held = context_.ledger.get_grants().find(grant_id);
     if (held == context_.ledger.get_grants().end()) continue;
@@ -191,7 +196,7 @@ proto::DrainingPool PoolMember::get_drain_status() const {
 }
 
 void PoolMember::apply_stored_configs() {
-  const proto::LayoutPart part = context_.layout_store.load_part(pool_id_, UINT64_MAX);
+  const proto::LayoutPart part = context_.layout_store.load_part(pool_id_, UINT64_MAX, /*has_roster_members=*/false);
   for (const proto::ShardConfig& config : part.configs()) context_.replica_host.apply_config(config);
 }
 

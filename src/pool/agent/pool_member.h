@@ -48,6 +48,7 @@ class PoolMember {
   void apply_stored_configs();
   // Starts to ask the members of `config` for a newer catalog, so that a write needs no manager.
   void fetch_catalog(const proto::ShardConfig& config);
+  [[nodiscard]] uint64_t get_catalog_revision() const { return catalog_revision_; }
   // Returns 0 if the catalog lacks the volume.
   [[nodiscard]] uint64_t get_block_count(VolumeId volume_id, uint32_t shard_index) const;
   // May omit the grants that are unchanged since the report `base_sequence`.

@@ -98,8 +98,25 @@ bool may_member_answer(const ManagerContext& context, const ServerIds& answered_
   });
 }
 
+Task<bool> call_member(ManagerContext& context, proto::ServerRef member, uint64_t awaited_revision) {
+  proto::GetLayoutPartRequest request;
+  request.set_pool_id(context.state.get_header().pool_id());
+  request.set_server_id(member.server_id());
+  request.set_known_revision(UINT64_MAX);
+  request.set_awaited_revision(awaited_revision);
+  co_return (co_await context.server.endpoint.call(member.address(), request)).ok();
+}
+
+// Returns whether `member` has made a catalog durable that was the latest at some time during the call.
+Task<bool> wait_for_stored_catalog(ManagerContext& context, proto::ServerRef member) {
+  const auto calls = context.confirmation_calls.acquire_value(get_server_id(member));
+  if (!*calls) calls->emplace(context.server.runtime);
+  co_return *co_await (*calls)->call(
+      [&] { return call_member(context, member, context.state.get_snapshot().catalog_revision()); });
+}
+
 // Calls the members until those that have answered are sufficient, or the others stay silent. Returns the former.
-Task<ServerIds> poll_members(ManagerContext& context, uint64_t awaited_revision,
+Task<ServerIds> poll_members(ManagerContext& context, bool awaits_catalog,
                              std::function<bool(const ServerIds&)> is_sufficient) {
   const TimePoint deadline = context.get_time() + kMemberTimeout;
   ServerIds answered_ids;
@@ -110,13 +127,9 @@ Task<ServerIds> poll_members(ManagerContext& context, uint64_t awaited_revision,
       if (!member.is_silent() && !answered_ids.contains(server_id)) members.push_back(member.peer.server);
     }
     co_await run_in_parallel(context.server.runtime, members.size(), members.size(), [&](size_t index) -> Task<> {
-      proto::GetLayoutPartRequest request;
-      request.set_pool_id(context.state.get_header().pool_id());
-      request.set_server_id(members[index].server_id());
-      request.set_known_revision(UINT64_MAX);
-      request.set_awaited_revision(awaited_revision);
-      const auto response = co_await context.server.endpoint.call(members[index].address(), request);
-      if (response.ok()) answered_ids.insert(get_server_id(members[index]));
+      Task<bool> call = awaits_catalog ? wait_for_stored_catalog(context, members[index])
+                                       : call_member(context, members[index], /*awaited_revision=*/0);
+      if (co_await call) answered_ids.insert(get_server_id(members[index]));
     });
     if (is_sufficient(answered_ids) || context.get_time() >= deadline || !may_member_answer(context, answered_ids)) {
       co_return answered_ids;
@@ -140,8 +153,7 @@ Task<Confirmation> confirm_catalog(ManagerContext& context, RackRequirement requ
     return check_racks(context, select_members(context, has_stored), select_members(context, can_store), requirement);
   };
   const auto is_sufficient = [&](const ServerIds& answered_ids) { return evaluate_answers(answered_ids).ok(); };
-  co_return evaluate_answers(
-      co_await poll_members(context, context.state.get_snapshot().catalog_revision(), is_sufficient));
+  co_return evaluate_answers(co_await poll_members(context, /*awaits_catalog=*/true, is_sufficient));
 }
 
 Task<Confirmation> confirm_pool_deletion(ManagerContext& context) {
@@ -166,7 +178,7 @@ Task<Status> check_deletion_quorum(ManagerContext& context) {
   const auto is_sufficient = [&](const ServerIds& answered_ids) {
     return check_majorities(context, answered_ids).ok();
   };
-  const ServerIds answered_ids = co_await poll_members(context, /*awaited_revision=*/0, is_sufficient);
+  const ServerIds answered_ids = co_await poll_members(context, /*awaits_catalog=*/false, is_sufficient);
   const ServerNames names = find_missing_majorities(context, answered_ids);
   if (names.empty()) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(

@@ -8,6 +8,7 @@
 #include "replication/quorum.h"
 #include "replication/volume_layout.h"
 #include "runtime/condition.h"
+#include "runtime/mutex.h"
 
 namespace fedpool::pool {
 namespace {
@@ -69,6 +70,7 @@ class LayoutCollector {
       result_.term = part.roster().term();
       voters_ = part.roster().voters();
     }
+    if (!part.roster().members().empty()) merged_digests_.insert(part.roster().members_digest());
     for (const proto::ServerRef& member : part.roster().members()) add_server(member);
     for (const proto::ShardConfig& config : part.configs()) {
       if (!replication::validate_config(config).ok()) continue;
@@ -96,7 +98,7 @@ class LayoutCollector {
         co_await sleep_for(server_.runtime, get_remaining_time() / 4);
         const auto response =
             co_await server_.endpoint.repeat_call(member.address(), make_request(member), get_remaining_time());
-        if (response.ok()) merge_response(member, *response);
+        if (response.ok()) co_await merge_response(member, *response);
       });
     }
     if (!co_await fetch_part(member, get_remaining_time() * 3 / 4)) {
@@ -128,7 +130,7 @@ class LayoutCollector {
   Task<bool> fetch_part(proto::ServerRef member, Duration timeout) {
     const auto response =
         co_await server_.endpoint.call(member.address(), make_request(member), timeout, rpc::Priority::kBackground);
-    if (response.ok()) merge_response(member, *response);
+    if (response.ok()) co_await merge_response(member, *response);
     if (absl::IsNotFound(response.status())) {
       const auto callee = co_await server_.endpoint.call(member.address(), proto::GetClusterRecordRequest());
       if (callee.ok() && has_replaced_disk(callee->server(), member)) replaced_ids_.insert(get_server_id(member));
@@ -145,8 +147,20 @@ class LayoutCollector {
     return request;
   }
 
-  void merge_response(const proto::ServerRef& member, const proto::GetLayoutPartRequest::Response& response) {
-    answered_ids_.insert(get_server_id(member));
+  // One server supplies each distinct list of members. The others with that list wait, in case it fails. Returns
+  // whether the list is merged.
+  Task<bool> fetch_roster_members(proto::ServerRef member, uint64_t members_digest) {
+    const Mutex::Guard lock = co_await roster_locks_.try_emplace(members_digest, server_.runtime).first->second.lock();
+    if (merged_digests_.contains(members_digest)) co_return true;
+    proto::GetLayoutPartRequest request = make_request(member);
+    request.set_requests_roster_members(true);
+    const auto response =
+        co_await server_.endpoint.call(member.address(), request, deadline_ - server_.runtime.get_time());
+    if (response.ok()) merge_part(response->part());
+    co_return response.ok();
+  }
+
+  Task<> merge_response(const proto::ServerRef& member, const proto::GetLayoutPartRequest::Response& response) {
     result_.has_voter |= response.is_voter();
     result_.is_pool_deleted |= response.is_pool_deleted();
     if (response.has_report()) result_.reports[get_server_id(member)] = response.report();
@@ -156,6 +170,8 @@ class LayoutCollector {
       result_.stored_shards.emplace(get_server_id(member), config.shard_index());
     }
     merge_part(response.part());
+    if (co_await fetch_roster_members(member, response.part().roster().members_digest()))
+      answered_ids_.insert(get_server_id(member));
   }
 
   const ServerContext& server_;
@@ -168,6 +184,8 @@ class LayoutCollector {
   std::map<ServerId, proto::ServerRef> named_servers_;  // In a roster or a config.
   std::set<ServerId> answered_ids_;
   std::set<ServerId> replaced_ids_;
+  std::set<uint64_t> merged_digests_ = {0};  // Of the members of rosters.
+  std::map<uint64_t, Mutex> roster_locks_;   // By that digest.
   Condition call_finished_;
   TaskScope calls_;
 };

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kMovePollInterval = 1s;
 constexpr uint64_t kMovePollsPerUsagePoll = 5;
+constexpr Duration kLargeRosterInterval = 60s;
 constexpr Duration kReportWaitTime = 300ms;
 constexpr Duration kReportDeliveryTime = 2s;
 
@@ -95,14 +96,24 @@ void Manager::update_roster() {
     return is_same_ref(left, right) && left.host_id() == right.host_id();
   };
   const uint64_t term = context_.log.get_stamp().term();
-  if (roster.term() == term && std::ranges::equal(roster.voters(), voters, is_unchanged) &&
-      std::ranges::equal(roster.members(), members, is_unchanged))
-    return;
-  roster.set_term(term);
-  roster.mutable_voters()->Assign(voters.begin(), voters.end());
-  roster.mutable_members()->Assign(members.begin(), members.end());
-  ++context_.roster_version;
-  notify_sessions();
+  if (roster.term() != term || !std::ranges::equal(roster.voters(), voters, is_unchanged) ||
+      !std::ranges::equal(roster.members(), members, is_unchanged)) {
+    roster.set_term(term);
+    roster.mutable_voters()->Assign(voters.begin(), voters.end());
+    roster.mutable_members()->Assign(members.begin(), members.end());
+    context_.roster_publisher.record_change();
+  }
+  maybe_publish_roster();
+}
+
+void Manager::maybe_publish_roster() {
+  // Each publication makes every member store the whole roster again.
+  const Duration roster_cost = context_.observations.fleet_size.scale_period(context_.roster.members_size() * 1s);
+  const bool publishes_every_change = roster_cost <= kLargeRosterInterval && !context_.is_overloaded();
+  // The members and voters of a new pool change until it is placed.
+  if (!publishes_every_change && context_.state.get_phase() == proto::PoolHeader::CREATING) return;
+  const Duration min_interval = publishes_every_change ? 0s : kLargeRosterInterval;
+  if (context_.roster_publisher.maybe_publish(context_.roster, context_.get_time(), min_interval)) notify_sessions();
 }
 
 void Manager::notify_sessions() {
@@ -141,10 +152,8 @@ Task<> Manager::poll_members() {
     co_await sleep_until(
         context_.server.runtime,
         context_.server.runtime.get_next_tick(context_.observations.fleet_size.scale_period(kMovePollInterval)));
-    if (context_.is_overloaded()) {
-      while (context_.is_overloaded()) co_await sleep_for(context_.server.runtime, kMovePollInterval);
-      for (auto& [server_id, session] : sessions_) session.notify_change();  // Delivers the roster.
-    }
+    maybe_publish_roster();
+    if (context_.is_overloaded()) continue;
     if (poll_count % kMovePollsPerUsagePoll == 0 && std::exchange(has_unpolled_writes_, false)) {
       for (auto& [server_id, session] : sessions_) session.request_report();
     }

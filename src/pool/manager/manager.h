@@ -101,6 +101,7 @@ class Manager {
   void index_shard(const proto::ShardRecord& shard);
   void update_settings();
   void update_roster();
+  void maybe_publish_roster();
   void notify_sessions();
   // Returns the server that has reported the grant.
   std::optional<ServerId> notify_grant_change(GrantId grant_id);

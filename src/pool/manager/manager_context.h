@@ -1,10 +1,13 @@
 #pragma once
 
+#include "base/shared_registry.h"
 #include "pool/manager/call_pacer.h"
+#include "pool/manager/roster_publisher.h"
 #include "pool/manager/shard_queue.h"
 #include "pool/reconciler/observations.h"
 #include "pool/server_context.h"
 #include "pool/state/pool_log.h"
+#include "runtime/batched_call.h"
 
 namespace fedpool::pool {
 
@@ -16,7 +19,9 @@ struct ManagerContext {
   PoolLog log{server.runtime, group, state};
   Observations observations;
   proto::PoolRoster roster;
-  uint64_t roster_version = 0;
+  RosterPublisher roster_publisher;
+  // Concurrent confirmations share their calls to each member.
+  SharedRegistry<ServerId, std::optional<BatchedCall<bool>>> confirmation_calls;
   CallPacer call_pacer{server.runtime};
   ShardQueue shard_queue;
   bool is_merging_layouts = false;  // See merge_member_layouts().

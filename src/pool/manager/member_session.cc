@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kFirstAwardBackoff = 250ms;
 constexpr Duration kMaxAwardBackoff = 5s;
 constexpr Duration kFirstAuctionBackoff = 10ms;
-constexpr Duration kLargeRosterInterval = 60s;
 constexpr Duration kOutageRetention = 30min;
 
 bool has_active_grant(const proto::ShardRecord& shard, const proto::ServerRef& server) {
@@ -136,6 +135,7 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   // A config that admits this incarnation must have its rack, so the view cannot wait for handle_peer_change().
   view_.peer.server = watch_->get_state().server;
   delivery_.reported_catalog_revision = report.catalog_revision();
+  delivery_.reported_roster_digest = report.roster_digest();
   if (!has_same_state(view_, report)) context_.notify_server_change(get_server_id(view_.peer.server));
   view_.has_report = true;
   view_.report_time = context_.get_time();
@@ -293,18 +293,15 @@ void MemberSession::add_catalog(proto::UpdateMemberRequest& request, uint64_t ba
 }
 
 void MemberSession::add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const {
-  // Sending each change to every member costs the square of their number.
-  const Duration roster_cost = context_.observations.fleet_size.scale_period(context_.roster.members_size() * 1s);
-  const bool sends_every_change = roster_cost <= kLargeRosterInterval && !context_.is_overloaded();
-  const bool is_due =
-      delivery.roster_version == 0 || context_.get_time() >= delivery.roster_time + kLargeRosterInterval;
-  // The members and voters of a new pool change until it is placed.
-  const bool may_send_roster =
-      sends_every_change || (is_due && context_.state.get_phase() != proto::PoolHeader::CREATING);
-  if (may_send_roster && std::exchange(delivery.roster_version, context_.roster_version) != context_.roster_version) {
-    delivery.roster_time = context_.get_time();
-    *request.mutable_changes()->mutable_roster() = context_.roster;
-  }
+  const RosterPublisher& publisher = context_.roster_publisher;
+  const uint64_t stored_digest = delivery.reported_roster_digest;
+  // The member ignores a difference if a deposed manager has just replaced its roster.
+  const bool has_other_base =
+      stored_digest != publisher.get_members_digest() && stored_digest != delivery.roster_base_digest;
+  if (publisher.get_version() == 0 || (delivery.roster_version == publisher.get_version() && !has_other_base)) return;
+  delivery.roster_version = publisher.get_version();
+  delivery.roster_base_digest = stored_digest;
+  publisher.add_roster(request, context_.roster, stored_digest);
 }
 
 Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request, Delivery delivery) {
@@ -315,6 +312,7 @@ Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request,
   if (is_delivered) {
     delivery.report_sequence = delivery_.report_sequence;
     delivery.reported_catalog_revision = delivery_.reported_catalog_revision;
+    delivery.reported_roster_digest = delivery_.reported_roster_digest;
     delivery_ = delivery;
     is_abandoned_ &= !request.is_abandoned();
     set_busy(ledger_steps_.has_value());

@@ -42,8 +42,10 @@ class MemberSession {
     uint64_t config_revision = 0;
     // Active grants that are awarded again. The member ignores their configs until it holds them.
     std::set<GrantId> missing_grant_ids;
+    uint64_t reported_roster_digest = 0;
+    // The last roster sent, and the stored members that it was for.
     uint64_t roster_version = 0;
-    TimePoint roster_time;
+    uint64_t roster_base_digest = 0;
   };
 
   [[nodiscard]] const ShardIndex::ServerShards& get_shards() const;

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "runtime/parallel.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -36,6 +37,92 @@ TEST(DeletedVolumes, LeaveNoStateInTheMembers) {
   const int64_t narrow_bytes = measure_bytes_per_deleted_volume(1);
   // A VolumeState takes about 350 bytes on each of the four members.
   EXPECT_LT((measure_bytes_per_deleted_volume(16) - narrow_bytes) / 15, 350);
+}
+
+// A pool with about as many members as shards, so that the configs are proportional to the members too.
+class WidePool {
+ public:
+  explicit WidePool(size_t servers_per_rack)
+      : cluster({.rack_count = 8, .servers_per_rack = servers_per_rack, .gateway_count = 2}),
+        pool_id(cluster.create_pool({.capacity_bytes = servers_per_rack * 32 * kMiB, .volume_bytes = kMiB})) {
+    EXPECT_OK(cluster.run_task(cluster.get_admin().create_volume("db", "other", kMiB)));
+    EXPECT_GE(get_member_count(), 5 * servers_per_rack);
+  }
+
+  size_t get_member_count() { return cluster.get_pool_status(pool_id).members_size(); }
+
+  uint64_t count_sent_bytes() {
+    uint64_t byte_count = 0;
+    for (const SimulatedServer& server : cluster.get_servers())
+      byte_count += cluster.get_network().get_sent_traffic(server.get_process()).byte_count;
+    return byte_count;
+  }
+
+  LoadedCluster cluster;
+  PoolId pool_id;
+};
+
+// By operation.
+std::map<std::string, double> measure_bytes_per_member(size_t servers_per_rack) {
+  WidePool pool(servers_per_rack);
+  LoadedCluster& cluster = pool.cluster;
+  std::map<std::string, double> results;
+  const auto measure = [&](const std::string& name, absl::FunctionRef<void()> action) {
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool.pool_id); }, 1min, 500ms));
+    cluster.advance_time(62s);  // A large roster is published at most once a minute.
+    const auto member_count = static_cast<double>(pool.get_member_count());
+    const uint64_t initial_bytes = pool.count_sent_bytes();
+    action();
+    results[name] = static_cast<double>(pool.count_sent_bytes() - initial_bytes) / member_count;
+  };
+  measure("change of the voters", [&] {
+    EXPECT_OK(set_drain(cluster, *list_voters(cluster, pool.pool_id).back()));
+    cluster.advance_time(200ms);
+  });
+  measure("volume deletion", [&] { EXPECT_OK(cluster.run_task(cluster.get_admin().delete_volume("db", "other"))); });
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool.pool_id);
+  measure("attachment without a quorum", [&] {
+    for (SimulatedServer* voter : std::span(voters).first(3)) voter->pause();
+    EXPECT_OK(cluster.run_task(cluster.get_gateways().front().open_volume("db", kDefaultVolumeName)));
+  });
+  return results;
+}
+
+TEST(PoolTraffic, IsLinearInTheMembers) {
+  const std::map<std::string, double> small = measure_bytes_per_member(6);
+  for (const auto& [name, byte_count] : measure_bytes_per_member(24)) {
+    fmt::print("{}: {:.0f} and {:.0f} bytes per member\n", name, small.at(name), byte_count);
+    EXPECT_LT(byte_count, 1.2 * small.at(name)) << name;
+  }
+}
+
+TEST(PoolTraffic, OfConcurrentVolumeCreationsIsShared) {
+  WidePool pool(4);
+  pool.cluster.advance_time(20s);
+  const auto count_messages = [&](size_t volume_count) {
+    const uint64_t initial_count = test_hooks::get_coverage_counts().at("pool.catalog_awaited");
+    pool.cluster.run_task(
+        run_in_parallel(pool.cluster.get_admin_process(), volume_count, volume_count, [&](size_t index) -> Task<> {
+          EXPECT_OK(
+              co_await pool.cluster.get_admin().create_volume("db", fmt::format("v{}-{}", volume_count, index), kMiB));
+        }));
+    return test_hooks::get_coverage_counts().at("pool.catalog_awaited") - initial_count;
+  };
+  const uint64_t single_count = count_messages(1);
+  EXPECT_EQ(single_count, pool.get_member_count());
+  EXPECT_LE(count_messages(32), 16 * single_count);
+}
+
+TEST(LayoutLookup, CallsNoMemberDuringAnElection) {
+  WidePool pool(4);
+  pool.cluster.advance_time(20s);
+  ASSERT_OK(pool.cluster.write_block(pool.pool_id, 0, make_block(1)));
+  const uint64_t collection_count = test_hooks::get_coverage_counts().at("pool.layout_without_manager");
+  pool.cluster.find_manager(pool.pool_id)->pause();
+  pool.cluster.advance_time(500ms);
+  for (const size_t gateway_index : {0, 1})
+    EXPECT_EQ(pool.cluster.read_block(pool.pool_id, 0, gateway_index).value(), make_block(1));
+  EXPECT_EQ(test_hooks::get_coverage_counts().at("pool.layout_without_manager"), collection_count);
 }
 
 }  // namespace

@@ -17,3 +17,51 @@ would have leaked 16 GB a day over its servers (calculated).
 Erasing the state in `delete_volume()`, the first idea, misses most of it: the reclaim visits only volumes with stored blocks,
 and a volume that was only read has none. It would also leave fences and synchronizations with dangling references. So the state is
 shared, tasks hold it across their suspension points, and each deletion drops the state of all deleted volumes.
+
+## Layout collection and the roster
+
+Every member stores the roster, which names all members, so that any reachable one leads to every shard. Three paths moved
+that list once per member:
+
+- A lookup that reached a voter without a leader made it call every member, and each returned the whole roster.
+- `volume delete` used the same call to find a silent majority.
+- Each new manager, and each change of the voters, sent it to every member.
+
+In the run of 600 servers, killing a 40 TB pool's manager added about 1,000 descriptors on each of five voters, and parsing
+rosters led the handlers' profile during a mass attachment.
+
+| Option | Assessment |
+|---|---|
+| Each member stores only 32 others, and the collector follows the references | Linear without a new protocol. Rejected: with under 15% of a pool reachable, a gateway could miss a shard that has a majority |
+| A member returns its roster if it is newer than the caller's | A caller with an old roster, such as a restarted one, still gets it from everyone |
+| Collect only the shards of the request | The members of a moved shard are unknown until somebody names them |
+| Members return a digest, and one of them supplies each distinct list | Chosen. It merges exactly what was merged before, and costs a round trip if the caller lacks a list |
+
+The manager now publishes one list for all members, in a large pool at most once a minute, where each member had its own timer.
+So few lists are distinct, and a member with the previous one gets only the difference. Each still rewrites its copy on disk.
+
+A gateway never used a collected layout in the first 2 s without a manager, but its polls caused one collection after another.
+It now accepts one server's own state until its lookups of the pool have found no manager for the time of an election.
+
+| One failover with an attachment, bytes that callers receive; real processes | 49 members | 299 members |
+|---|---|---|
+| Before | 4.6 MB | 25 MB |
+| After | 0.2 MB | 0.2 MB |
+
+That gain is from the wait alone, because the failover collects nothing any more. The digests, simulated, in bytes that all servers
+send per member, including idle traffic:
+
+| Operation | Before, on 48 and 192 servers | After |
+|---|---|---|
+| `volume delete` | 4,649 and 17,532 | 2,443 and 1,990 |
+| An attachment without a quorum of voters, both changes | 102,379 and 117,477 | 68,069 and 39,732 |
+| A change of the voters | 25,245 and 21,922 | 19,143 and 11,210 |
+
+## Confirmed changes
+
+`volume create` took 0.35 s alone on 599 members, and up to 8 s with eight at once. The guess that it also returned rosters was wrong:
+its responses are empty. Each waiting call parsed the member's catalog again after every change of any pool, which it no longer
+does. Concurrent changes now share one call per member: 32 simulated creations made 613 calls instead of 896. On real
+processes, 600 creations with eight at once showed no gain (16 s before, 18 s after, one run each on a busy machine).
+
+A change still costs one update and one confirmation per member, because every majority of every shard must have it.

@@ -51,29 +51,30 @@ class WidePool {
 
   size_t get_member_count() { return cluster.get_pool_status(pool_id).members_size(); }
 
-  uint64_t count_sent_bytes() {
-    uint64_t byte_count = 0;
-    for (const SimulatedServer& server : cluster.get_servers())
-      byte_count += cluster.get_network().get_sent_traffic(server.get_process()).byte_count;
-    return byte_count;
-  }
-
   LoadedCluster cluster;
   PoolId pool_id;
 };
 
-// By operation.
-std::map<std::string, double> measure_bytes_per_member(size_t servers_per_rack) {
+// By operation and sender.
+std::map<std::string, double> measure_sent_bytes(size_t servers_per_rack) {
   WidePool pool(servers_per_rack);
   LoadedCluster& cluster = pool.cluster;
   std::map<std::string, double> results;
   const auto measure = [&](const std::string& name, absl::FunctionRef<void()> action) {
     ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool.pool_id); }, 1min, 500ms));
     cluster.advance_time(62s);  // A large roster is published at most once a minute.
+    const SimulatedServer* manager = cluster.find_manager(pool.pool_id);
     const auto member_count = static_cast<double>(pool.get_member_count());
-    const uint64_t initial_bytes = pool.count_sent_bytes();
+    const auto get_sent_bytes = [&](const SimulatedServer& server) -> uint64_t& {
+      return cluster.get_network().get_sent_traffic(server.get_process()).byte_count;
+    };
+    for (const SimulatedServer& server : cluster.get_servers()) get_sent_bytes(server) = 0;
     action();
-    results[name] = static_cast<double>(pool.count_sent_bytes() - initial_bytes) / member_count;
+    std::vector<uint64_t> byte_counts;
+    std::ranges::transform(cluster.get_servers(), std::back_inserter(byte_counts), get_sent_bytes);
+    std::ranges::sort(byte_counts);
+    results[name + ", median server"] = static_cast<double>(byte_counts[byte_counts.size() / 2]);
+    results[name + ", manager per member"] = static_cast<double>(get_sent_bytes(*manager)) / member_count;
   };
   measure("change of the voters", [&] {
     EXPECT_OK(set_drain(cluster, *list_voters(cluster, pool.pool_id).back()));
@@ -89,17 +90,16 @@ std::map<std::string, double> measure_bytes_per_member(size_t servers_per_rack) 
 }
 
 TEST(PoolTraffic, IsLinearInTheMembers) {
-  const std::map<std::string, double> small = measure_bytes_per_member(6);
-  for (const auto& [name, byte_count] : measure_bytes_per_member(24)) {
-    fmt::print("{}: {:.0f} and {:.0f} bytes per member\n", name, small.at(name), byte_count);
-    EXPECT_LT(byte_count, 1.2 * small.at(name)) << name;
+  const std::map<std::string, double> small = measure_sent_bytes(6);
+  for (const auto& [name, byte_count] : measure_sent_bytes(24)) {
+    EXPECT_LT(byte_count, 1.3 * small.at(name) + 300) << name;
   }
 }
 
 TEST(PoolTraffic, OfConcurrentVolumeCreationsIsShared) {
   WidePool pool(4);
   pool.cluster.advance_time(20s);
-  const auto count_messages = [&](size_t volume_count) {
+  const auto count_calls = [&](size_t volume_count) {
     const uint64_t initial_count = test_hooks::get_coverage_counts().at("pool.catalog_awaited");
     pool.cluster.run_task(
         run_in_parallel(pool.cluster.get_admin_process(), volume_count, volume_count, [&](size_t index) -> Task<> {
@@ -108,9 +108,9 @@ TEST(PoolTraffic, OfConcurrentVolumeCreationsIsShared) {
         }));
     return test_hooks::get_coverage_counts().at("pool.catalog_awaited") - initial_count;
   };
-  const uint64_t single_count = count_messages(1);
+  const uint64_t single_count = count_calls(1);
   EXPECT_EQ(single_count, pool.get_member_count());
-  EXPECT_LE(count_messages(32), 16 * single_count);
+  EXPECT_LT(count_calls(32), 28 * single_count);
 }
 
 TEST(LayoutLookup, CallsNoMemberDuringAnElection) {

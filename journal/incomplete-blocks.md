@@ -8,7 +8,7 @@ Assumption A1 forces one change of the outcome, and no more.
 
 ## Options
 
-Only the last was built.
+The first four were rejected by counterexamples, and not built.
 
 | Option | Result |
 |---|---|
@@ -16,22 +16,22 @@ Only the last was built.
 | A fence that counts a rebooted member seals the incomplete versions | The fence may count A and C, and B joins the epoch later. A convergence also erases the record of the reboot. |
 | A convergence merges every replica | One replica can still copy the version from a leaving member that the others miss. A partial partition would block the convergence. |
 | The watermark waits for a write quorum | Each handover beside an absent rack stores the whole tail again, and releases no undo space. |
-| **The seal lists the blocks, and each fence checks them** | Chosen. It needs no knowledge of reboots, stores nothing while a majority has the blocks, and its only action is a rewrite, which is always safe. |
+| **The seal lists the blocks with their versions, and a read that finds a lower one stores it again first** | Chosen. It needs no knowledge of reboots, and does nothing unless a disk has lost the rewrite. |
 
 ## Wrong guesses
 
 - **That the list is enough.** A follows the epoch when it returns, and got the watermark from a request, without the seal. After the restore, a fence
   of A and B had the watermark and no list. A member now stores the seal first (`RestoredHost.DetectsAWatermarkWithoutItsSeal`), and a standby's
   hand-off takes no watermark from a replica with seals.
+- **That a member which has stored the seal keeps it.** The gateway handed its epoch over after B's restore, and B took the watermark of that message
+  (1 of 1,500 seeds). A member now ignores it unless it has followed that epoch or a lower one since its start.
+- **That a seal in memory is enough.** A fence or a synchronization delivers the watermark with the seal, but the next write made only the watermark durable.
+- **That each fence should check the list.** The first version stored the blocks again whenever a fence saw no majority with them. That also happens without
+  a restore, and left a block unprotected if its members were full. Only a read that finds a *lower* version needs the rewrite, and it can wait.
 - **That block ranges are enough.** A and B agree on the previous contents, which looked like a majority. Each entry needs its version.
 - **That A and B can always answer.** Both may hold the void original of the lost rewrite, and waited for C (2 of 1,200 seeds). They now store it again.
 
 ## Costs
 
-The list takes one extent per rewrite without a write quorum. While it has entries, a fence makes one index lookup for each on every member. If the
-absent member returns and another holder leaves before a synchronization, the next fence stores those blocks once more.
-
-## What remains
-
-A fence request also carries the watermark, with the list, and a member keeps that list in memory until the seal request that follows. If A stores a
-write in that interval and restarts, and B is restored too, the outcome can change twice. No seed has shown this.
+The list takes one extent per rewrite without a write quorum. While it has entries, a fence makes one index lookup for each on every member.
+A member without space for a seal that lacks a write quorum gets no watermark, and so refuses writes once its undo space is full.

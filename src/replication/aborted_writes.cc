@@ -1,6 +1,7 @@
 #include "replication/aborted_writes.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "replication/version_merge.h"
@@ -14,6 +15,27 @@ constexpr int kValuesPerExtent = 4;
 
 }  // namespace
 
+void append_extent_values(const ExtentList& extents, uint64_t base_epoch,
+                          google::protobuf::RepeatedField<uint64_t>& values) {
+  for (uint64_t end = 0; const Extent& extent : extents) {
+    const std::array added{extent.blocks.begin - end, extent.blocks.size(), extent.version.epoch - base_epoch,
+                           extent.version.sequence};
+    values.Add(added.begin(), added.end());
+    end = extent.blocks.end;
+  }
+}
+
+std::optional<ExtentList> parse_extent_values(std::span<const uint64_t> values, uint64_t base_epoch) {
+  if (values.size() % kValuesPerExtent != 0) return std::nullopt;
+  ExtentList extents;
+  for (uint64_t end = 0; !values.empty(); values = values.subspan(kValuesPerExtent)) {
+    const BlockRange blocks{end + values[0], end + values[0] + values[1]};
+    if (blocks.begin < std::exchange(end, blocks.end) || !is_valid_range(blocks)) return std::nullopt;
+    extents.push_back({blocks, {base_epoch + values[2], values[3]}});
+  }
+  return extents;
+}
+
 AbortedWrites AbortedWrites::from_message(const proto::AbortedWrites& message) {
   constexpr VersionRange kNoVersions{.through = {}};
   const auto& values = message.values();
@@ -21,12 +43,10 @@ AbortedWrites AbortedWrites::from_message(const proto::AbortedWrites& message) {
   AbortedWrites writes{{{values[0], values[1]}, {values[0] + values[2], values[3]}}};
   writes.has_deferred_blocks = message.has_deferred_blocks();
   writes.last_rewrite = decode_object<Version>(to_bytes(message.last_rewrite()));
-  uint64_t end = 0;
-  for (int index = kValuesPerExtent; index < values.size(); index += kValuesPerExtent) {
-    const BlockRange blocks{end + values[index], end + values[index] + values[index + 1]};
-    if (blocks.begin < std::exchange(end, blocks.end) || !is_valid_range(blocks)) return {kNoVersions};
-    writes.reported.push_back({blocks, {values[0] + values[index + 2], values[index + 3]}});
-  }
+  std::optional<ExtentList> reported =
+      parse_extent_values(std::span(values.data(), values.size()).subspan(kValuesPerExtent), values[0]);
+  if (!reported) return {kNoVersions};
+  writes.reported = *std::move(reported);
   return writes;
 }
 
@@ -34,16 +54,10 @@ proto::AbortedWrites AbortedWrites::to_message() const {
   proto::AbortedWrites message;
   message.set_has_deferred_blocks(has_deferred_blocks);
   if (last_rewrite != Version{}) *message.mutable_last_rewrite() = to_text(get_object_bytes(last_rewrite));
-  const auto add_values = [&](std::initializer_list<uint64_t> values) {
-    message.mutable_values()->Add(values.begin(), values.end());
-  };
   const uint64_t epoch = versions.after.epoch;
-  add_values({epoch, versions.after.sequence, versions.through.epoch - epoch, versions.through.sequence});
-  for (uint64_t end = 0; const Extent& extent : reported) {
-    add_values(
-        {extent.blocks.begin - end, extent.blocks.size(), extent.version.epoch - epoch, extent.version.sequence});
-    end = extent.blocks.end;
-  }
+  const std::array values{epoch, versions.after.sequence, versions.through.epoch - epoch, versions.through.sequence};
+  message.mutable_values()->Add(values.begin(), values.end());
+  append_extent_values(reported, epoch, *message.mutable_values());
   return message;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "replication/replication.pb.h"
@@ -22,6 +24,12 @@ struct AbortedWrites {
 
   [[nodiscard]] bool aborts_any_block(VersionedRange write) const;
 };
+
+// The compact form of a sorted list of extents. See proto::AbortedWrites.
+void append_extent_values(const ExtentList& extents, uint64_t base_epoch,
+                          google::protobuf::RepeatedField<uint64_t>& values);
+// Returns nullopt if `values` is malformed.
+std::optional<ExtentList> parse_extent_values(std::span<const uint64_t> values, uint64_t base_epoch);
 
 // Sorts `list`, and joins the elements that one can describe.
 void merge_aborted_writes(std::vector<AbortedWrites>& list);

@@ -1,7 +1,10 @@
 #include "replication/commit_state.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "replication/epoch.h"
 #include "replication/version_merge.h"
 #include "replication/version_ranges.h"
@@ -16,8 +19,9 @@ constexpr size_t kMaxAbortedWritesCount = 256;
 bool aborts_every_block(std::span<const AbortedWrites> list, VersionedRange write) {
   while (!write.blocks.empty()) {
     const uint64_t block = write.blocks.begin;
-    const auto writes = std::ranges::find_if(
-        list, [&](const AbortedWrites& other) { return other.aborts_any_block({write.version, {block, block + 1}}); });
+    const auto writes = std::ranges::find_if(list, [&](const AbortedWrites& other) {
+      return other.aborts_any_block({write.version, {block, block + 1}});
+    });
     if (writes == list.end()) return false;
     write.blocks.begin = find_extent(writes->reported, block).blocks.end;
   }
@@ -105,6 +109,21 @@ bool CommitState::has_incomplete_rewrite(VersionedRange write) const {
   return !aborts_any_block(write);
 }
 
+std::optional<BlockRange> CommitState::find_unreadable_blocks(const Extent& extent) const {
+  if (is_void(extent.version)) return extent.blocks;
+  if (incomplete_blocks_.empty() || FEDPOOL_PLANTED_BUG("trust_incomplete_blocks")) return std::nullopt;
+  for (uint64_t block = extent.blocks.begin; block < extent.blocks.end;) {
+    const Extent incomplete = find_extent(incomplete_blocks_, block);
+    if (incomplete.version > extent.version) return incomplete.blocks.intersect(extent.blocks);
+    block = incomplete.blocks.end;
+  }
+  return std::nullopt;
+}
+
+uint64_t CommitState::compute_exception_digest() const {
+  return XXH3_64bits_withSeed(seals_.data(), seals_.size() * sizeof(VersionRange), incomplete_blocks_epoch_);
+}
+
 void CommitState::mark_complete(VersionRange versions) {
   if (versions.after == Version{}) complete_through_ = std::max(complete_through_, versions.through);
   complete_ranges_.push_back(versions);
@@ -141,8 +160,9 @@ void CommitState::merge(const proto::CommitState& other) {
                     std::back_inserter(complete_ranges_));
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.seals())), std::back_inserter(seals_));
   std::ranges::transform(other.aborted_writes(), std::back_inserter(aborted_writes_), AbortedWrites::from_message);
-  set_incomplete_blocks(other.incomplete_blocks_epoch(),
-                        decode_extents(to_bytes(other.incomplete_blocks())).value_or(ExtentList()));
+  const uint64_t epoch = other.incomplete_blocks_epoch();
+  const std::span values(other.incomplete_blocks().data(), other.incomplete_blocks().size());
+  set_incomplete_blocks(epoch, parse_extent_values(values, epoch).value_or(ExtentList()));
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
 }
 
@@ -155,7 +175,7 @@ proto::CommitState CommitState::to_message() const {
   *message.mutable_complete_through() = to_text(get_object_bytes(complete_through_));
   *message.mutable_complete_ranges() = to_text(get_array_bytes(complete_ranges_));
   for (const AbortedWrites& writes : aborted_writes_) *message.add_aborted_writes() = writes.to_message();
-  *message.mutable_incomplete_blocks() = encode_extents(incomplete_blocks_);
+  append_extent_values(incomplete_blocks_, incomplete_blocks_epoch_, *message.mutable_incomplete_blocks());
   message.set_incomplete_blocks_epoch(incomplete_blocks_epoch_);
   return message;
 }

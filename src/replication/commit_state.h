@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "replication/aborted_writes.h"
@@ -59,11 +60,15 @@ class CommitState {
   void set_incomplete_blocks(uint64_t epoch, ExtentList extents);
   // Whether no block of `write` is aborted, and a higher incomplete version has replaced each.
   [[nodiscard]] bool has_incomplete_rewrite(VersionedRange write) const;
+  // Returns the first blocks of `extent`, the result of a read, that must be stored again before they are returned:
+  // their version is void, or below the incomplete one.
+  [[nodiscard]] std::optional<BlockRange> find_unreadable_blocks(const Extent& extent) const;
   // Whether the watermark is misleading without the seals and the incomplete blocks.
   [[nodiscard]] bool has_exceptions() const { return !seals_.empty() || !incomplete_blocks_.empty(); }
   [[nodiscard]] bool has_same_exceptions(const CommitState& other) const {
     return seals_ == other.seals_ && incomplete_blocks_ == other.incomplete_blocks_;
   }
+  [[nodiscard]] uint64_t compute_exception_digest() const;
 
   // Requires !may_have_incomplete(..., versions). Keeps that result when higher versions become incomplete.
   void mark_complete(VersionRange versions);

@@ -230,6 +230,7 @@ const VolumeStatePtr& Member::get_volume_state(VolumeId volume_id) {
     proto::CommitState stored;
     if (stored.ParseFromString(seal_space_.load_record(volume_id).value_or(""))) {
       commit_state.merge(stored);
+      entry->second->stored_exception_digest = commit_state.compute_exception_digest();
     }
   }
   return entry->second;
@@ -283,7 +284,9 @@ Task<Status> Member::write_blocks(store::BlockWrite write, bool has_reservation)
   running_writes_.push_back(running);
   const VolumeId volume_id = write.object_id.volume_id;
   const VolumeStatePtr state = get_volume_state(volume_id);
-  write.watermark = state->commit_state.get_watermark();
+  // A watermark that came with a seal must not outlast it. That of the request is safe without one.
+  if (!state->has_unstored_exceptions() || FEDPOOL_PLANTED_BUG("store_watermark_without_seal"))
+    write.watermark = state->commit_state.get_watermark();
   write.is_only_copy = quorum_ && (quorum_->get_replicas().count() == 1 || quorum_->get_next_replicas().count() == 1);
   const absl::Cleanup notify_completion = [this] { write_completed_.notify_all(); };
   if (write.blocks.end > state->recorded_block_count && context_.record_layout) {
@@ -346,8 +349,10 @@ std::optional<std::string> Member::make_seal_record(const CommitState& commit_st
 
 Task<Status> Member::persist_seals(VolumeId volume_id) {
   void_versions_added_.notify_all();
-  Status status =
-      co_await seal_space_.store_record(volume_id, make_seal_record(get_volume_state(volume_id)->commit_state));
+  const VolumeStatePtr state = get_volume_state(volume_id);
+  const uint64_t digest = state->commit_state.compute_exception_digest();
+  Status status = co_await seal_space_.store_record(volume_id, make_seal_record(state->commit_state));
+  if (status.ok()) state->stored_exception_digest = digest;
   const bool blocks_sync =
       absl::IsResourceExhausted(status) && !is_standby() && status_.synced_number != config_number_;
   if (blocks_sync && !std::exchange(status_.lacks_seal_space, true)) notify_change();

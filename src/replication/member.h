@@ -58,9 +58,14 @@ struct VolumeState {
   TurnQueue turns;
   uint64_t recorded_block_count = 0;  // The latest result of the LayoutRecorder.
   CommitState commit_state;
+  uint64_t stored_exception_digest = 0;
   std::vector<VersionRange> empty_seals;  // Sorted. The member stores no version within these.
   uint64_t void_write_count = 0;
   uint64_t released_epoch = 0;  // The member has released the reversible writes of the lower epochs.
+
+  [[nodiscard]] bool has_unstored_exceptions() const {
+    return commit_state.has_exceptions() && commit_state.compute_exception_digest() != stored_exception_digest;
+  }
 };
 
 using VolumeStatePtr = std::shared_ptr<VolumeState>;

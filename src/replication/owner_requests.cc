@@ -226,11 +226,13 @@ Task<bool> wait_for_handover(Member& member, const VolumeState& state, const pro
 
 void serve_release(Member& member, const RequestHeader& header) {
   VolumeState& state = *member.get_volume_state(header.volume_id);
+  // The sender of an epoch from before the restart may count on a seal that an old disk has lost.
+  const bool is_outdated = state.owner_id == 0 || state.epoch > header.version.epoch;
+  if (is_outdated && !FEDPOOL_PLANTED_BUG("accept_outdated_release")) return;
   state.commit_state.advance_watermark(header.watermark);
   member.get_context().store.release_versions(member.get_object_id(header.volume_id),
                                               store::get_committed_versions(header.watermark));
-  if ((header.probe_flags & RequestHeader::kIdle) != 0) return;
-  if (state.owner_id != header.owner_id || state.epoch > header.version.epoch) return;
+  if ((header.probe_flags & RequestHeader::kIdle) != 0 || state.owner_id != header.owner_id) return;
   state.owner_link = nullptr;
   member.get_release_condition().notify_all();
 }
@@ -326,6 +328,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   attach_resumptions(response, member.get_resumptions());
   if (!is_granted) co_return response;
   *response.mutable_commit_state() = state->commit_state.to_message();
+  response.set_has_unstored_exceptions(state->has_unstored_exceptions());
   state->commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
   response.set_resumption_token(member.get_resumption_token());

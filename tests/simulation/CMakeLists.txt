@@ -72,7 +72,7 @@ else()
   add_planted_bug_test(mistaken_removals "" pool.removal_changes_quorum consensus.removal_changes_quorum)
   add_planted_bug_test(declarations "" consensus.ignore_changed_rack market.keep_grants_above_limit)
   # A gateway never returns an aborted write, so a member that shows one fails the read.
-  add_planted_bug_test(failed_writes "unreadable" show_aborted_write)
+  add_planted_bug_test(failed_writes "for a block that a failed write hides" show_aborted_write)
   add_planted_bug_test(failed_writes "not linearizable" accept_void_version --irreversible-writes)
   add_planted_bug_test(failed_writes "unreadable with a majority" copy_undecided_version --irreversible-writes)
   add_planted_bug_test(lost_blocks "" skip_lost_block)

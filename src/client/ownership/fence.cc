@@ -107,7 +107,7 @@ class FenceRound {
     result_.has_quorum = has_quorum() && !ownership_.has_ended();
     result_.has_all_void_versions = sent_seals == state_.commit_state.get_seals();
     MemberSet informed;
-    for (const auto& [index, commit_state] : member_states_)
+    for (const auto& [index, commit_state] : stored_states_)
       informed[index] = commit_state.has_same_exceptions(state_.commit_state);
     ownership_.set_informed_members(informed);
     co_return std::move(result_);
@@ -135,7 +135,7 @@ class FenceRound {
       const std::optional<ExtentList> page = replication::decode_extents(to_bytes(response->tail()));
       if (!page) co_return;
       state_.commit_state.merge(response->commit_state());
-      if (!member_states_.contains(index)) member_states_[index].merge(response->commit_state());
+      if (tail.empty() && !response->has_unstored_exceptions()) stored_states_[index].merge(response->commit_state());
       if (tail.empty()) is_current = response->is_current();
       tail.insert(tail.end(), page->begin(), page->end());
       if (page->size() < replication::kMaxListedExtents) break;
@@ -165,7 +165,7 @@ class FenceRound {
   proto::FenceRequest request_ = make_fence_request(ownership_);
   bool has_refusal_ = false;
   MemberSet taken_;                                           // Has granted the same epoch to another gateway.
-  std::map<size_t, replication::CommitState> member_states_;  // From before the round, by member index.
+  std::map<size_t, replication::CommitState> stored_states_;  // By member index.
   FenceResult result_;
 };
 
@@ -226,9 +226,7 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
 Task<> inform_members(Ownership& ownership) {
   replication::MemberCalls calls(ownership.get_runtime(), {}, [&](size_t index) -> Task<> {
     const proto::SealRequest request = make_seal_request(ownership, ownership.get_state().commit_state);
-    const Status status = (co_await call_member(ownership, index, request)).status();
-    // Without any watermark, a member that lacks the space for the seal would run out of undo space too.
-    if (status.ok() || (absl::IsResourceExhausted(status) && co_await send_commit_state(ownership, index)))
+    if ((co_await call_member(ownership, index, request)).ok())
       ownership.set_informed_members((~ownership.get_uninformed_members()).set(index));
   });
   while (!ownership.has_ended()) {

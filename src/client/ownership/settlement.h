@@ -27,7 +27,7 @@ class Settlement {
   // every version of an earlier epoch is settled or void. No other request may run meanwhile.
   Task<Status> settle_epochs(OwnershipPtr ownership, const FenceResult& fence);
 
-  // For a read that needs another settlement, which stores the void version of `blocks` again. Ends the epoch, or waits
+  // For a read that needs another settlement, which stores `blocks` again. Ends the epoch, or waits
   // briefly if a settlement has just failed at that. The caller then repeats its request, unless `deadline` has passed.
   Task<Status> request_settlement(Ownership& ownership, BlockRange blocks, TimePoint deadline);
 

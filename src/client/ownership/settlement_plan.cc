@@ -145,29 +145,22 @@ replication::VersionReports make_tail_reports(const FenceReports& fence) {
   return tails;
 }
 
-void check_incomplete_blocks(const SettlementInput& input, SettlementPlan& plan) {
-  const replication::VersionReports tails = make_tail_reports(input.fence);
-  for (const Extent& incomplete : input.commit_state.get_incomplete_blocks()) {
-    bool is_complete = true;
-    for (const replication::MergedExtent& extent : merge_highest_versions(incomplete.blocks, tails)) {
-      const bool is_void = input.commit_state.is_void(extent.version);
-      const MemberSet holders = is_void || extent.version < incomplete.version ? MemberSet() : extent.holders;
-      is_complete &= input.quorum.is_write_quorum(holders & select_lasting_holders(input.quorum, extent.version));
-      // The first read decides a deferred version, and rewrite_ranges has any other unsettled one.
-      const bool is_decided =
-          is_void ? !input.commit_state.may_be_deferred(extent.version) : is_known_to_be_valid(input, extent.version);
-      if (is_decided && !input.quorum.is_majority(holders) && !FEDPOOL_PLANTED_BUG("trust_incomplete_blocks")) {
-        plan.minority_ranges.push_back(extent.blocks);
-      }
-    }
-    if (!is_complete) plan.incomplete_blocks.push_back(incomplete);
-  }
+bool has_write_quorum(const SettlementInput& input, const Extent& incomplete) {
+  return std::ranges::all_of(
+      merge_highest_versions(incomplete.blocks, make_tail_reports(input.fence)),
+      [&](const replication::MergedExtent& extent) {
+        return extent.version >= incomplete.version && is_known_to_be_valid(input, extent.version) &&
+               input.quorum.is_write_quorum(extent.holders & select_lasting_holders(input.quorum, extent.version));
+      });
 }
 
 // `sealed` is the commit state with the seals of this settlement.
-ExtentList list_incomplete_blocks(const SettlementInput& input, const SettlementPlan& plan,
-                                  const RewriteResult& rewrites, const CommitState& sealed) {
+ExtentList list_incomplete_blocks(const SettlementInput& input, const RewriteResult& rewrites,
+                                  const CommitState& sealed) {
   const Version epoch_start = replication::get_epoch_start(input.epoch);
+  ExtentList remaining;
+  std::ranges::remove_copy_if(input.commit_state.get_incomplete_blocks(), std::back_inserter(remaining),
+                              [&](const Extent& extent) { return has_write_quorum(input, extent); });
   ExtentList rewritten;
   if (input.commit_state.get_incomplete_through() > epoch_start) {
     for (const BlockRange range : merge_overlapping_ranges(rewrites.stored_ranges))
@@ -181,7 +174,7 @@ ExtentList list_incomplete_blocks(const SettlementInput& input, const Settlement
     }
   }
   replication::VersionReports lists;
-  lists.add_report(0, plan.incomplete_blocks);
+  lists.add_report(0, remaining);
   lists.add_report(1, rewritten);
   lists.add_report(2, deferred);
   ExtentList extents;
@@ -222,7 +215,6 @@ SettlementPlan plan_settlement(const SettlementInput& input) {
       plan.long_trims.push_back(extent);
     }
   }
-  check_incomplete_blocks(input, plan);
   return plan;
 }
 
@@ -254,8 +246,7 @@ std::optional<CommitState> plan_seals(const SettlementInput& input, const Settle
     FEDPOOL_COVER("client.blocks_deferred");
     sealed.mark_incomplete(epoch_start);
   }
-  if (ExtentList extents = list_incomplete_blocks(input, plan, rewrites, sealed);
-      extents != sealed.get_incomplete_blocks()) {
+  if (ExtentList extents = list_incomplete_blocks(input, rewrites, sealed); extents != sealed.get_incomplete_blocks()) {
     sealed.set_incomplete_blocks(input.epoch, std::move(extents));
   }
   // A seal, and a rewrite without a write quorum, must be on record before the watermark passes them.

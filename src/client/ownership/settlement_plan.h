@@ -40,11 +40,6 @@ struct SettlementPlan {
   std::vector<BlockRange> undecided_ranges;
   // The blocks with a void version, which are stored again only so that the seals can be dropped.
   std::vector<BlockRange> void_ranges;
-  // Those of the commit state's incomplete blocks that the tails do not show on a write quorum.
-  ExtentList incomplete_blocks;
-  // The settled blocks among those that the tails do not show on a majority. Each is read and stored again, so that a
-  // version which a restored host has left on a minority either regains its majority or is overwritten.
-  std::vector<BlockRange> minority_ranges;
   // The reads should include these members, whose versions a read quorum could miss and no seal will abort. If the
   // previous contents replaced such a version, its gateway would take those for a competing write.
   replication::MemberSet minority_holders;

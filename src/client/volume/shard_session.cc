@@ -69,10 +69,11 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
   Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
   if (!contents.ok()) co_return contents;
   for (const Extent& extent : contents->extents) {
-    if (commit_state.is_void(extent.version)) {
+    const std::optional<BlockRange> unsettled = commit_state.find_unreadable_blocks(extent);
+    if (unsettled) {
       FEDPOOL_COVER("client.void_version_required");
       FEDPOOL_CO_RETURN_IF_ERROR(
-          co_await epochs_.get_settlement().request_settlement(ownership, extent.blocks, options.deadline));
+          co_await epochs_.get_settlement().request_settlement(ownership, *unsettled, options.deadline));
       if (!ownership.has_ended()) co_return absl::UnavailableError("a block is not settled");
     }
     while (!ownership.has_ended() && !ownership.is_readable(extent.version)) {
@@ -134,7 +135,7 @@ Task<> ShardSession::skip_pending_writes(Ownership& ownership, BlockContents& co
       options.skipped_sequence = extent.version.sequence;
       const Result<BlockContents> prior = co_await QuorumRead(ownership, extent.blocks, mode, options).read_contents();
       const auto is_usable = [&](const Extent& other) {
-        return other.version < extent.version && !ownership.get_state().commit_state.is_void(other.version);
+        return other.version < extent.version && !ownership.get_state().commit_state.find_unreadable_blocks(other);
       };
       if (prior.ok() && prior->get_blocks() == extent.blocks && std::ranges::all_of(prior->extents, is_usable)) {
         append_contents(contents, blocks, *prior);

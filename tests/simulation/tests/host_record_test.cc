@@ -414,14 +414,36 @@ class RestoredHost : public BareMajority {
     cluster_.get_gateways()[1].crash();
   }
 
-  Values read_after_restore(size_t gateway_index) {
+  void restore_host() {
     cut_off_from_servers(server_c_);
     server_b_->crash(CrashKind::kPowerLoss);
     server_b_->restore_host(image_);
+  }
+
+  // Gateway 1 hands over the epoch of its seal after B's restore. No gateway that knows the seal survives.
+  Values read_after_late_handover() {
+    restore_host();
+    start_servers({server_b_});
+    cluster_.advance_time(2s);
+    EXPECT_EQ(read_without(server_b_, 2), std::nullopt);
+    for (const size_t index : {1, 2}) cluster_.get_gateways()[index].crash();
+    cluster_.get_gateways()[2].start();
+    return read_from_changing_majorities(2);
+  }
+
+  Values read_after_restore(size_t gateway_index) {
+    restore_host();
+    return read_from_changing_majorities(gateway_index);
+  }
+
+  Values read_from_changing_majorities(size_t gateway_index) {
     start_servers(list_servers_except({server_c_}));
     Values values;
     for (const SimulatedServer* absent : {server_c_, server_a_, server_c_})
       values.push_back(read_without(absent, gateway_index));
+    // A fence with every member merges all seals.
+    cluster_.advance_time(10s);
+    values.push_back(read_without(server_a_, gateway_index));
     return values;
   }
 };
@@ -430,26 +452,37 @@ INSTANTIATE_TEST_SUITE_P(CopyCount, RestoredHost, testing::Values(3));
 
 TEST_P(RestoredHost, ValueThatHasDisappearedDoesNotReturn) {
   ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
-  EXPECT_EQ(read_after_restore(1), Values({1, 1, 1}));
+  EXPECT_EQ(read_after_restore(1), Values({1, 1, 1, 1}));
 }
 
 TEST_P(RestoredHost, DetectsIncompleteBlocksThatAreNotChecked) {
   const auto planted_bug = enable_planted_bug("trust_incomplete_blocks");
   ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
-  EXPECT_EQ(read_after_restore(1), Values({1, 2, 1}));
+  EXPECT_THAT(read_after_restore(1), testing::ElementsAre(1, 2, 1, testing::_));
 }
 
 TEST_P(RestoredHost, ValueDoesNotReturnThroughAnotherGateway) {
   ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
   ASSERT_NO_FATAL_FAILURE(use_absent_replica());
-  EXPECT_EQ(read_after_restore(2), Values({1, 1, 1}));
+  EXPECT_EQ(read_after_restore(2), Values({1, 1, 1, 1}));
 }
 
 TEST_P(RestoredHost, DetectsAWatermarkWithoutItsSeal) {
   const auto planted_bug = enable_planted_bug("watermark_without_seal");
   ASSERT_NO_FATAL_FAILURE(read_write_of_crashed_gateway());
   ASSERT_NO_FATAL_FAILURE(use_absent_replica());
-  EXPECT_THAT(read_after_restore(2), testing::ElementsAre(1, 2, testing::_));
+  EXPECT_THAT(read_after_restore(2), testing::ElementsAre(1, 2, testing::_, testing::_));
+}
+
+TEST_P(RestoredHost, FailedWriteThatTakesEffectLateStays) {
+  ASSERT_NO_FATAL_FAILURE(read_beside_failed_write());
+  EXPECT_EQ(read_after_late_handover(), Values({2, 2, 2, 2}));
+}
+
+TEST_P(RestoredHost, DetectsAWatermarkFromBeforeTheRestore) {
+  const auto planted_bug = enable_planted_bug("accept_outdated_release");
+  ASSERT_NO_FATAL_FAILURE(read_beside_failed_write());
+  EXPECT_THAT(read_after_late_handover(), testing::ElementsAre(2, testing::_, testing::_, 1));
 }
 
 // Two copies on six servers in six racks, which are all voters.

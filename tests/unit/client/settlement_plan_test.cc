@@ -165,21 +165,26 @@ class SettlementModel {
     seal_block(state, {.deferred_ranges = plan.rewrite_ranges});
   }
 
-  // Unless the next settlement overwrites the block, all majorities must agree on it.
+  // The majorities that return the block without storing it again must agree on it.
   void check_restored_hosts(const State& settled) {
     for (const size_t restored_index : MemberIndices(settled.holders[kRewriteIndex])) {
-      State state = settled;
-      state.holders[kRewriteIndex].reset(restored_index);
-      std::set<Version> versions;
-      for (const MemberSet members : majorities_) versions.insert(resolve_block(state, quorum_, members).version);
       for (const MemberSet granted : majorities_) {
+        State state = settled;
+        state.holders[kRewriteIndex].reset(restored_index);
         FenceReports fence{granted, granted, std::vector<ExtentList>(quorum_.get_members().size()), true};
         for (const size_t member_index : MemberIndices(granted)) {
           const size_t index = find_visible_write(state, member_index);
           if (state.holders[index][member_index]) fence.tails[member_index].push_back({kBlock, get_version(index)});
         }
-        const SettlementPlan plan = plan_settlement({quorum_, epoch_ + 1, fence, state.commit_state, {}});
-        if (versions.size() > 1 && plan.minority_ranges.empty() && violation_.empty()) {
+        const std::vector<VersionRange> committed_versions;
+        const SettlementInput input{quorum_, epoch_ + 1, fence, state.commit_state, committed_versions};
+        state.commit_state = plan_seals(input, plan_settlement(input), {}).value_or(state.commit_state);
+        std::set<Version> versions;
+        for (const MemberSet members : majorities_) {
+          const MergedExtent extent = resolve_block(state, quorum_, members);
+          if (!state.commit_state.find_unreadable_blocks(extent)) versions.insert(extent.version);
+        }
+        if (versions.size() > 1 && violation_.empty()) {
           violation_ = fmt::format("a block alternates: member {} of holders={:b} is restored before granted={:b}",
                                    restored_index, settled.holders[kRewriteIndex].to_ulong(), granted.to_ulong());
         }

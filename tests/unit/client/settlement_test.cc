@@ -1,8 +1,11 @@
 // A block that cannot be settled affects only itself, and keeps every version that may have been acknowledged or read.
 
 #include "base/checksum.h"
+#include "base/test_hooks.h"
 #include "replication/epoch.h"
+#include "replication/wire.h"
 #include "runtime/parallel.h"
+#include "simulation/runtime/planted_bug.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -406,6 +409,86 @@ TEST_F(SettlementTest, ReplicaWithoutUndoSpaceSlowsTheWritesAndMissesNone) {
     ASSERT_OK(stored);
     ASSERT_EQ(*stored->data.data(), 0) << "block=" << block;
   }
+}
+
+// The parameter enables the planted bug that the test must detect.
+class IncompleteBlock : public SettlementTest, public testing::WithParamInterface<bool> {
+ protected:
+  // Returns the gateway that has stored a crashed gateway's `value` again on servers 0 and 1.
+  Gateway& settle_on_bare_majority(uint8_t value) {
+    Gateway& writer = add_gateway();
+    cut_links(writer, {2});
+    start_write(writer, kDeferredBlock, value);
+    simulation.advance_time(2s);
+    writer.process.pause();
+    Gateway& owner = add_gateway();
+    const simulation::PartitionId partition_id = cut_links(owner, {2});
+    EXPECT_EQ(read_block(owner, kDeferredBlock), value);
+    simulation.get_network().heal(partition_id);
+    return owner;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(HasBug, IncompleteBlock, testing::Bool());
+
+TEST_P(IncompleteBlock, LowerVersionIsNotReadUntilItIsStoredAgain) {
+  const auto planted_bug = simulation::enable_planted_bug("trust_incomplete_blocks");
+  test_hooks::get_planted_bugs().at("trust_incomplete_blocks") = GetParam();
+  fill_shard(3, 0);
+  fill_store(2);
+  settle_on_bare_majority(2).process.pause();
+  const simulation::DiskImage image = servers[1].device.get_image();
+  Gateway& owner = settle_on_bare_majority(3);
+  servers[0].process.pause();
+  stop_server(1);
+  servers[1].device.restore_image(image);
+  rejoin_server(1);
+  EXPECT_EQ(read_block(owner, kProbeBlock), 1);
+  EXPECT_EQ(read_block(owner, kDeferredBlock), GetParam() ? 2 : kFailedRead);
+  free_store(2);
+  simulation.advance_time(30s);
+  EXPECT_EQ(read_block(owner, kDeferredBlock), 2);
+  cut_links(owner, {2});
+  servers[0].process.resume();
+  EXPECT_EQ(read_block(owner, kDeferredBlock), GetParam() ? 3 : 2);
+}
+
+TEST_P(IncompleteBlock, WatermarkOfAFenceIsNotStoredBeforeItsSeal) {
+  const auto planted_bug = simulation::enable_planted_bug("store_watermark_without_seal");
+  test_hooks::get_planted_bugs().at("store_watermark_without_seal") = GetParam();
+  rpc::Endpoint& endpoint = *fill_shard(3, 0).endpoint;
+  const Address& address = config.replicas(0).server().address();
+  const uint64_t epoch = replication::get_base_epoch(config.number()) + 10;
+  replication::CommitState state;
+  state.add_seal({{epoch - 2, 0}, {epoch - 1, 0}});
+  state.advance_watermark({epoch - 1, 0});
+  proto::FenceRequest fence;
+  fence.set_grant_id(to_number(servers[0].grant_id));
+  fence.set_volume_id(to_number(volume_id));
+  fence.set_epoch(epoch);
+  fence.set_owner_id(1);
+  fence.set_is_forced(true);
+  *fence.mutable_config() = config;
+  *fence.mutable_commit_state() = state.to_message();
+  ASSERT_TRUE(simulation.run_task(endpoint.call(address, fence, 1s))->is_granted());
+  EXPECT_TRUE(simulation.run_task(endpoint.call(address, fence, 1s))->has_unstored_exceptions());
+
+  const auto is_watermark_stored_by_write = [&](uint64_t sequence) {
+    replication::RequestHeader header{.type = replication::FrameType::kWrite, .volume_id = volume_id};
+    header.grant_id = servers[0].grant_id;
+    header.owner_id = 1;
+    header.version = {epoch, sequence};
+    header.blocks = {kProbeBlock, kProbeBlock + 1};
+    replication::send_request(*endpoint.get_link(address), header);
+    simulation.advance_time(100ms);
+    return servers[0].instance->store->get_watermark({servers[0].grant_id, volume_id}) == state.get_watermark();
+  };
+  EXPECT_EQ(is_watermark_stored_by_write(1), GetParam());
+  proto::SealRequest seal;
+  seal.set_grant_id(fence.grant_id());
+  seal.set_volume_id(fence.volume_id());
+  seal.set_epoch(epoch);
+  ASSERT_OK(simulation.run_task(endpoint.call(address, seal, 1s)).status());
+  EXPECT_TRUE(is_watermark_stored_by_write(2));
 }
 
 TEST_F(SettlementTest, AbortedWritesOfAdjacentSealsStayWithinTheSealSpace) {

@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "base/quantity.h"
+#include "replication/volume_layout.h"
 #include "runtime/parallel.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "slo/environment.h"
@@ -209,8 +210,8 @@ class ScenarioRun {
 
   void create_pool(const json& pool, int index) {
     const std::string prefix = pool.at("prefix");
-    const size_t volume_count = pool.value("gateway_count", 1);
-    FEDPOOL_CHECK(volume_count >= 1 && volume_count <= cluster_.get_gateways().size(),
+    const size_t volume_count = count_volumes(pool);
+    FEDPOOL_CHECK(volume_count >= 1 && pool.value("gateway_count", 1U) <= cluster_.get_gateways().size(),
                   "gateway_count={} must be from 1 to racks={}", volume_count, cluster_.get_gateways().size());
     const uint64_t volume_bytes = pool.at("capacity_mib").get<uint64_t>() / volume_count * kMiB;
     const PoolOptions options{.name = fmt::format("{}-{}", prefix, index),
@@ -234,8 +235,28 @@ class ScenarioRun {
       SimulatedGateway& gateway = cluster_.get_gateways()[tenants_.size() % cluster_.get_gateways().size()];
       tenants_.emplace_back(gateway, options.name, volume_index, pool, results);
     }
+    if (pool.contains("volume_count")) print_volume_widths(group.pool_ids.back());
     group.promised_iops += static_cast<double>(options.iops);
     group.is_scored = pool.at("load").at("rate_fraction").get<double>() <= 1 && pool.value("is_scored", true);
+  }
+
+  // Prints the means over the volumes. A gateway has a session per shard, and a link per server.
+  void print_volume_widths(PoolId pool_id) {
+    const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id);
+    double width_sum = 0;
+    double server_sum = 0;
+    for (const proto::VolumeLayout& volume : layout.volumes()) {
+      std::set<std::string> server_names;
+      for (const uint32_t shard_index : replication::list_volume_shards(volume)) {
+        ++width_sum;
+        for (const proto::ShardMember& replica : layout.shards(static_cast<int>(shard_index)).replicas())
+          server_names.insert(replica.server().name());
+      }
+      server_sum += static_cast<double>(server_names.size());
+    }
+    fmt::print("pool={} shard_count={} member_count={} shards_per_volume={:.1f} servers_per_volume={:.1f}\n",
+               layout.name(), layout.shards_size(), cluster_.get_pool_status(pool_id).members_size(),
+               width_sum / layout.volumes_size(), server_sum / layout.volumes_size());
   }
 
   proto::PoolStatus fetch_pool(const std::string& pool_name) {

@@ -32,6 +32,10 @@ std::string get_volume_name(size_t volume_index) {
   return volume_index == 0 ? kDefaultVolumeName : fmt::format("{}-{}", kDefaultVolumeName, volume_index);
 }
 
+size_t count_volumes(const nlohmann::json& specification) {
+  return specification.value("volume_count", specification.value("gateway_count", 1));
+}
+
 Tenant::Tenant(SimulatedGateway& gateway, std::string pool_name, size_t volume_index, nlohmann::json specification,
                TenantResults& results)
     : gateway_(gateway),
@@ -39,7 +43,8 @@ Tenant::Tenant(SimulatedGateway& gateway, std::string pool_name, size_t volume_i
       pool_name_(std::move(pool_name)),
       volume_name_(get_volume_name(volume_index)),
       specification_(std::move(specification)),
-      volume_count_(specification_.value("gateway_count", 1)),
+      volume_index_(volume_index),
+      volume_count_(count_volumes(specification_)),
       working_set_bytes_(std::max<uint64_t>(1, specification_.at("prefill_mib").get<uint64_t>() / volume_count_) *
                          kMiB),
       p99_(specification_.at("p99_ms").get<int>() * 1ms),
@@ -73,8 +78,10 @@ Task<> Tenant::generate_requests(Duration duration) {
   const std::vector<std::pair<uint64_t, double>> sizes = load.at("block_sizes");
   std::discrete_distribution<size_t> draw_size(sizes.size(), 0, sizes.size(),
                                                [&](size_t index) { return sizes[index].second; });
+  // During each period, one volume gets the whole load of the pool.
+  const Duration hot_period = from_seconds(load.value("hot_period_s", 0.0));
   std::exponential_distribution draw_interval(specification_.at("iops").get<double>() *
-                                              load.at("rate_fraction").get<double>() / volume_count_);
+                                              load.at("rate_fraction").get<double>() / (hot_period > 0s ? 1 : volume_count_));
   const double read_fraction = load.at("read_percent").get<double>() / 100;
   const nlohmann::json burst = load.value("burst", nlohmann::json());
   const double burst_phase = random.draw_fraction();
@@ -82,6 +89,7 @@ Task<> Tenant::generate_requests(Duration duration) {
   const TimePoint start_time = runtime_.get_time();
   for (Duration time = from_seconds(draw_interval(random)); time < duration && !is_stopped_;
        time += from_seconds(draw_interval(random))) {
+    if (hot_period > 0s && time / hot_period % volume_count_ != volume_index_) continue;
     const bool is_idle =
         !burst.is_null() && std::fmod(to_seconds(time) / burst.at("period_s").get<double>() + burst_phase, 1) >=
                                 burst.at("duty").get<double>();

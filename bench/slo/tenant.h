@@ -28,6 +28,8 @@ struct TenantResults {
 // Returns the name of a pool's volume, as tools/scenario/spec.py does.
 std::string get_volume_name(size_t volume_index);
 
+size_t count_volumes(const nlohmann::json& specification);
+
 // The open-loop load on one volume of a "pools" entry of a scenario file. It writes incompressible data.
 class Tenant {
  public:
@@ -48,6 +50,7 @@ class Tenant {
   std::string pool_name_;
   std::string volume_name_;
   nlohmann::json specification_;
+  size_t volume_index_;
   uint64_t volume_count_;
   uint64_t working_set_bytes_;
   Duration p99_;

@@ -17,6 +17,7 @@
 #include "pool/status_relay.h"
 #include "rpc/call_errors.h"
 #include "rpc/hedged_call.h"
+#include "replication/volume_layout.h"
 #include "runtime/paced_queries.h"
 
 namespace fedpool::admin {
@@ -309,8 +310,11 @@ Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::str
   const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
   if (!layout.ok()) co_return layout.status();
   const auto volume = std::ranges::find(layout->volumes(), volume_name, &proto::VolumeLayout::name);
-  if (volume != layout->volumes().end()) co_return make_volume_info(*layout, *volume);
-  co_return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool_name, volume_name));
+  if (volume == layout->volumes().end())
+    co_return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool_name, volume_name));
+  VolumeInfo info = make_volume_info(*layout, *volume);
+  info.shard_count = replication::list_volume_shards(*volume).size();
+  co_return info;
 }
 
 Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,

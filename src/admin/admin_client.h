@@ -32,6 +32,7 @@ struct VolumeInfo {
   std::string volume_name;
   uint64_t size_bytes = 0;
   std::string export_name;  // The form that is never reused. Empty if the source lacks the volume's identifier.
+  size_t shard_count = 0;   // Over how many shards it is striped. Set only by get_volume().
 
   auto operator<=>(const VolumeInfo&) const = default;
 };

@@ -106,7 +106,11 @@ Json make_json(const proto::MoveStatus& move) {
 }
 
 Json make_json(const proto::PoolStatus& pool) {
-  const auto make_volume = [&](const proto::VolumeStatus& volume) { return make_json(make_volume_info(pool, volume)); };
+  const auto make_volume = [&](const proto::VolumeStatus& volume) {
+    Json entry = make_json(make_volume_info(pool, volume));
+    if (volume.is_blocked()) entry["is_blocked"] = true;
+    return entry;
+  };
   Json document = {
       {"name", pool.name()},
       {"state", get_state_name(pool.state())},
@@ -164,6 +168,7 @@ Json make_json(const VolumeDetails& details) {
             {"report_age_ms", attachment.report_age_ms()}};
   };
   Json document = make_json(details.volume);
+  document["shard_count"] = details.volume.shard_count;
   document["attachments"] = details.attachments ? make_array(*details.attachments, make_attachment) : Json();
   return document;
 }

@@ -1,7 +1,9 @@
 #include "replication/volume_layout.h"
 
 #include <algorithm>
+#include <bit>
 #include <climits>
+#include <utility>
 
 namespace fedpool::replication {
 
@@ -9,8 +11,19 @@ std::vector<uint32_t> list_shard_indices(const proto::VolumeSegment& segment) {
   const std::string& bitmap = segment.shard_bitmap();
   std::vector<uint32_t> indices(segment.shard_indices().begin(), segment.shard_indices().end());
   indices.reserve(bitmap.size() * CHAR_BIT);
-  for (uint32_t index = 0; index < bitmap.size() * CHAR_BIT; ++index) {
-    if ((bitmap[index / CHAR_BIT] >> (index % CHAR_BIT) & 1) != 0) indices.push_back(index);
+  for (uint32_t byte_index = 0; byte_index < bitmap.size(); ++byte_index) {
+    for (unsigned bits = static_cast<uint8_t>(bitmap[byte_index]); bits != 0; bits &= bits - 1)
+      indices.push_back(byte_index * CHAR_BIT + std::countr_zero(bits));
+  }
+  return indices;
+}
+
+std::vector<uint32_t> list_volume_shards(const proto::VolumeLayout& volume) {
+  std::vector<uint32_t> indices;
+  for (const proto::VolumeSegment& segment : volume.segments()) {
+    std::vector<uint32_t> added = list_shard_indices(segment);
+    if (!std::ranges::is_sorted(added)) std::ranges::sort(added);
+    std::ranges::set_union(std::exchange(indices, {}), added, std::back_inserter(indices));
   }
   return indices;
 }

@@ -9,6 +9,8 @@
 namespace fedpool::replication {
 
 std::vector<uint32_t> list_shard_indices(const proto::VolumeSegment& segment);
+// Returns the shards of all segments, sorted and without duplicates.
+std::vector<uint32_t> list_volume_shards(const proto::VolumeLayout& volume);
 
 // Uses shard_bitmap wherever that is smaller.
 void compact_volume(proto::VolumeLayout& volume);

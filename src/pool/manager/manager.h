@@ -67,10 +67,11 @@ class Manager {
     PoolLog::CommandFactory make_change = [&] { return make_command(context_.state, request); };
     if constexpr (requires { request.size_bytes(); }) {
       co_await wait_for_capacity();
+      make_change = [&] { return make_command(context_.state, request, /*can_raise_grants=*/true, get_device_iops()); };
       // A new volume can take smaller stripes instead.
       constexpr bool kMayUseReserve = std::is_same_v<Request, proto::ResizeVolumeRequest>;
       if (!co_await can_acquire_excess_bytes(context_, make_change().value_or(proto::PoolCommand()), kMayUseReserve))
-        make_change = [&] { return make_command(context_.state, request, /*can_raise_grants=*/false); };
+        make_change = [&] { return make_command(context_.state, request, /*can_raise_grants=*/false, get_device_iops()); };
     }
     // The loss of any other change is visible, but that of a revocation silently readmits a key.
     constexpr RackRequirement kRequirement = std::is_same_v<Request, proto::RevokeCredentialRequest>
@@ -116,6 +117,7 @@ class Manager {
   void update_silent_majority();
   Task<> watch_majorities();
   Task<> wait_for_capacity();
+  [[nodiscard]] DeviceIops get_device_iops() const;
   // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached, and with kOutOfRange
   // while an attachment may be unknown.
   Task<Status> wait_until_detached(std::optional<std::string> volume_name);

@@ -38,6 +38,18 @@ Task<> Manager::wait_for_capacity() {
   }
 }
 
+// A member that has not reported to this manager counts as the slowest of the others.
+DeviceIops Manager::get_device_iops() const {
+  std::optional<double> min_iops;
+  for (const auto& [server_id, member] : context_.observations.members) {
+    if (member.device_iops) min_iops = std::min(*member.device_iops, min_iops.value_or(*member.device_iops));
+  }
+  DeviceIops device_iops;
+  for (const auto& [server_id, member] : context_.observations.members)
+    device_iops.emplace_hint(device_iops.end(), server_id, member.device_iops.value_or(min_iops.value_or(0)));
+  return device_iops;
+}
+
 Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
   const ReplicatedState& state = context_.state;
   while (state.get_phase() == proto::PoolHeader::CREATING) co_await context_.changed.wait();

@@ -11,6 +11,7 @@
 #include "pool/manager/corruption_status.h"
 #include "pool/reconciler/shard_availability.h"
 #include "replication/member_identity.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -118,6 +119,7 @@ struct Problems {
   Problem unmerged;
   Problem unplaced;
   Problem undersized;
+  ShardSet unwritable_shards;  // Includes the unreadable ones.
 };
 
 void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,
@@ -130,6 +132,7 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
                                               std::max(quorum.count_racks(current & quorum.get_replicas()),
                                                        quorum.count_racks(current & quorum.get_next_replicas()))});
   const ShardAvailability availability = get_shard_availability(quorum, observations);
+  if (availability != ShardAvailability::kWritable) problems.unwritable_shards.insert(shard.shard_index());
   if (availability == ShardAvailability::kReadOnly) problems.unwritable.add_shard(shard, observations);
   if (availability == ShardAvailability::kLost && shard.is_loss_accepted()) {
     problems.with_accepted_loss.add_shard(shard, observations);
@@ -374,6 +377,26 @@ void add_reason(proto::PoolStatus& status, proto::PoolState state, std::string r
   status.add_reasons(std::move(reason));
 }
 
+void add_blocked_volumes(proto::PoolStatus& status,
+                         const google::protobuf::RepeatedPtrField<proto::VolumeLayout>& volumes,
+                         const ShardSet& unwritable_shards) {
+  if (unwritable_shards.empty()) return;
+  std::vector<bool> is_unwritable(*unwritable_shards.rbegin() + 1);
+  for (const uint32_t index : unwritable_shards) is_unwritable[index] = true;
+  const auto is_blocked = [&](const proto::VolumeSegment& segment) {
+    return std::ranges::any_of(replication::list_shard_indices(segment),
+                               [&](uint32_t index) { return index < is_unwritable.size() && is_unwritable[index]; });
+  };
+  NameSet names;
+  for (const proto::VolumeLayout& volume : volumes) {
+    if (std::ranges::any_of(volume.segments(), is_blocked)) names.insert(volume.name());
+  }
+  for (proto::VolumeStatus& volume : *status.mutable_volumes()) volume.set_is_blocked(names.contains(volume.name()));
+  if (names.empty()) return;
+  status.add_warnings(fmt::format("the shards that serve no reads or no writes block parts of {} of {}: {}", names.size(),
+                                  format_count(volumes.size(), "volume"), format_name_list(names, kMaxListedNameCount)));
+}
+
 void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations,
                       const ShardScan& scan) {
   const ShardScan::Totals& totals = scan.get_totals();
@@ -386,6 +409,7 @@ void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, c
   status.set_unwritable_shard_count(problems.lost.shard_count + problems.unconfirmed.shard_count +
                                     problems.unreadable.shard_count + problems.unwritable.shard_count);
   add_problems(status, problems);
+  add_blocked_volumes(status, state.get_snapshot().volumes(), problems.unwritable_shards);
   add_member_problems(status, state, observations);
   add_standby_warnings(status, totals.unprotected_count, totals.dependent_count);
 }

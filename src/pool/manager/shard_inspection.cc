@@ -66,11 +66,12 @@ void add_outage(proto::PoolStatus& status, proto::PoolState state, const Outage&
              fmt::format("{} of {} shards {}; {}{}", outage.shard_count, status.shard_count(), effect, cause, remedy));
 }
 
-// `unlocated_count` further shards have no config in `collected`.
-void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, size_t unlocated_count = 0) {
+// `unlocated_shards` have no config in `collected`.
+void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, const std::set<uint32_t>& unlocated_shards = {}) {
   Observations observations;
-  Outage unreadable{unlocated_count};
+  Outage unreadable{unlocated_shards.size()};
   Outage unwritable;
+  ShardSet unwritable_shards(unlocated_shards.begin(), unlocated_shards.end());
   for (const proto::ShardConfig& config : collected.layout.shards()) {
     const replication::ShardQuorum quorum(config, {.in_other_rack = select_members_in_other_rack(collected, config)});
     add_member_views(observations, quorum, collected.reports);
@@ -79,6 +80,7 @@ void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, si
     const bool is_readable = availability == ShardAvailability::kReadOnly || has_read_only_quorum(quorum, observations);
     Outage& outage = is_readable ? unwritable : unreadable;
     ++outage.shard_count;
+    unwritable_shards.insert(config.shard_index());
     for (const size_t index : replication::MemberIndices(quorum.get_all() & ~observations.select_usable(quorum))) {
       outage.server_names.insert(quorum.get_members()[index]->server().name());
       outage.has_unconfirmed_member |= awaits_confirmation(collected, *quorum.get_members()[index]);
@@ -86,6 +88,7 @@ void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, si
   }
   add_outage(status, proto::POOL_STATE_UNAVAILABLE, unreadable, "have no read quorum");
   add_outage(status, proto::POOL_STATE_DEGRADED, unwritable, "serve reads but no writes");
+  add_blocked_volumes(status, collected.layout.volumes(), unwritable_shards);
   if (std::string text = describe_hidden_blocks(collected.layout.volumes(), observations); !text.empty()) {
     add_reason(status, proto::POOL_STATE_UNAVAILABLE, std::move(text));
   }
@@ -132,7 +135,7 @@ Task<Result<proto::PoolStatus>> inspect_shards_as_member(const ServerContext& se
   proto::PoolStatus status;
   status.set_state(proto::POOL_STATE_DEGRADED);
   status.set_shard_count(collected.layout.shards_size() + collected.unlocated_shards.size());
-  add_outages(status, collected, collected.unlocated_shards.size());
+  add_outages(status, collected, collected.unlocated_shards);
   co_return status;
 }
 

@@ -122,7 +122,7 @@ Status check_object_capacity(const ReplicatedState& state, const proto::PoolComm
 }
 
 // Adds the grown volume to `command`, and raises the capacity of shards whose free space was less than a stripe.
-Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume, uint64_t size_bytes,
+Status add_grown_volume(const ReplicatedState& state, const DeviceIops& device_iops, proto::VolumeLayout volume, uint64_t size_bytes,
                         proto::PoolCommand& command) {
   std::vector<uint64_t> free_bytes = get_free_bytes(state);
   const uint64_t added_bytes = size_bytes - volume.size_bytes();
@@ -131,7 +131,7 @@ Status add_grown_volume(const ReplicatedState& state, proto::VolumeLayout volume
       state.get_header().has_previous_target() && std::reduce(free_bytes.begin(), free_bytes.end()) < added_bytes;
   if (may_exceed_plan) free_bytes = get_free_bytes(state, may_exceed_plan);
   FEDPOOL_RETURN_IF_ERROR(check_free_space(state, added_bytes, std::reduce(free_bytes.begin(), free_bytes.end())));
-  grow_volume(volume, size_bytes, std::move(free_bytes));
+  grow_volume(volume, size_bytes, select_volume_shards(state, device_iops, volume, added_bytes, std::move(free_bytes)));
   std::vector<uint64_t> allocated_bytes = compute_allocated_bytes(state, volume);
   for (size_t index = 0; index < allocated_bytes.size(); ++index) {
     const uint64_t required_bytes = allocated_bytes[index];
@@ -281,7 +281,7 @@ proto::PoolCommand make_deletion_command(const ReplicatedState& state, const Sta
 }
 
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request,
-                                        bool can_raise_grants) {
+                                        bool can_raise_grants, const DeviceIops& device_iops) {
   if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
   FEDPOOL_RETURN_IF_ERROR(validate_name(request.name()));
   const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
@@ -307,14 +307,14 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   // Stripes of one block always fit the free bytes, but smaller stripes never need fewer objects.
   for (;; volume.set_stripe_blocks(volume.stripe_blocks() / 2)) {
     proto::PoolCommand candidate = command;
-    FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, volume, *size_bytes, candidate));
+    FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, device_iops, volume, *size_bytes, candidate));
     if (can_raise_grants || compute_excess_bytes(state, candidate).empty()) return candidate;
     FEDPOOL_RETURN_IF_ERROR(check_object_capacity(state, candidate));
   }
 }
 
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request,
-                                        bool can_raise_grants) {
+                                        bool can_raise_grants, const DeviceIops& device_iops) {
   const proto::VolumeLayout* volume = find_requested_volume(state, request);
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
   const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
@@ -329,7 +329,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   if (*size_bytes == volume->size_bytes()) return command;
   add_event(command, "volume_resized",
             fmt::format("resized volume {} to {}", request.name(), format_size(*size_bytes)));
-  FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, *volume, *size_bytes, command));
+  FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, device_iops, *volume, *size_bytes, command));
   if (can_raise_grants || compute_excess_bytes(state, command).empty()) return command;
   FEDPOOL_RETURN_IF_ERROR(check_object_capacity(state, command));
   return absl::ResourceExhaustedError(

@@ -9,6 +9,7 @@
 
 #include "pool/pool.pb.h"
 #include "pool/state/replicated_state.h"
+#include "pool/state/shard_selection.h"
 
 namespace fedpool::pool {
 
@@ -30,9 +31,9 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
 // Unless `can_raise_grants`, a new volume gets smaller stripes instead, and a resize fails with kResourceExhausted.
 // Both then also fail if a grant lacks the capacity for a further object; see compute_object_capacity().
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::CreateVolumeRequest& request,
-                                        bool can_raise_grants = true);
+                                        bool can_raise_grants = true, const DeviceIops& device_iops = {});
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request,
-                                        bool can_raise_grants = true);
+                                        bool can_raise_grants = true, const DeviceIops& device_iops = {});
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RevokeCredentialRequest& request);
 

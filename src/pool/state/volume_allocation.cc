@@ -47,6 +47,25 @@ std::vector<uint32_t> select_shards(const std::vector<uint64_t>& free_bytes, uin
   return indices;
 }
 
+// Returns, by shard_index, the same number of stripes for each shard, or all that fit in it. That number is the highest
+// for which their sum is at most `max_stripe_count`.
+std::vector<uint64_t> count_equal_rows(const std::vector<uint64_t>& free_bytes, uint64_t stripe_bytes,
+                                       uint64_t max_stripe_count) {
+  std::vector<uint64_t> row_counts;
+  for (const uint64_t bytes : free_bytes) row_counts.push_back(bytes / stripe_bytes);
+  const auto count_stripes_at_level = [&](uint64_t level) {
+    uint64_t stripe_count = 0;
+    for (const uint64_t row_count : row_counts) stripe_count += std::min(row_count, level);
+    return stripe_count;
+  };
+  uint64_t level = 0;
+  for (uint64_t increment = std::bit_floor(max_stripe_count); increment > 0; increment /= 2) {
+    if (count_stripes_at_level(level + increment) <= max_stripe_count) level += increment;
+  }
+  for (uint64_t& row_count : row_counts) row_count = std::min(row_count, level);
+  return row_counts;
+}
+
 }  // namespace
 
 uint64_t choose_stripe_bytes(uint64_t volume_bytes, uint64_t capacity_bytes, size_t shard_count) {
@@ -62,6 +81,26 @@ void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<u
   };
   if (!volume.segments().empty()) take_bytes(get_last_shard_index(volume), get_unused_stripe_bytes(volume));
   uint64_t missing_count = divide_rounding_up(size_bytes, stripe_bytes) - count_stripes(volume);
+  const auto add_segment = [&](const std::vector<uint32_t>& indices, uint64_t row_count) {
+    if (indices.empty() || row_count == 0) return;
+    for (const uint32_t index : indices) take_bytes(index, row_count * stripe_bytes);
+    missing_count -= row_count * indices.size();
+    proto::VolumeSegment& segment = *volume.add_segments();
+    segment.set_row_count(row_count);
+    segment.mutable_shard_indices()->Assign(indices.begin(), indices.end());
+  };
+  // One segment per distinct count would grow with the square of the shards. So the rows that all shards have come
+  // first, and then one segment for each bit of the remaining counts.
+  const std::vector<uint64_t> row_counts = count_equal_rows(free_bytes, stripe_bytes, missing_count);
+  const std::vector<uint32_t> used_indices = select_shards(row_counts, 1, SIZE_MAX);
+  uint64_t common_count = UINT64_MAX;
+  for (const uint32_t index : used_indices) common_count = std::min(common_count, row_counts[index]);
+  add_segment(used_indices, common_count);
+  for (uint64_t bit = std::bit_floor(std::ranges::max(row_counts)); bit > 0; bit /= 2) {
+    std::vector<uint32_t> indices = used_indices;
+    std::erase_if(indices, [&](uint32_t index) { return ((row_counts[index] - common_count) & bit) == 0; });
+    add_segment(indices, bit);
+  }
   while (missing_count > 0) {
     std::vector<uint32_t> indices = select_shards(free_bytes, stripe_bytes, missing_count);
     if (indices.empty()) {
@@ -69,15 +108,7 @@ void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<u
       indices = select_shards(free_bytes, 1, missing_count);
     }
     FEDPOOL_CHECK(!indices.empty(), "no free space for missing_count={} stripes", missing_count);
-    uint64_t row_count = missing_count / indices.size();
-    for (const uint32_t index : indices) {
-      row_count = std::clamp<uint64_t>(free_bytes[index] / stripe_bytes, 1, row_count);
-    }
-    for (const uint32_t index : indices) take_bytes(index, row_count * stripe_bytes);
-    missing_count -= row_count * indices.size();
-    proto::VolumeSegment& segment = *volume.add_segments();
-    segment.set_row_count(row_count);
-    segment.mutable_shard_indices()->Assign(indices.begin(), indices.end());
+    add_segment(indices, 1);
   }
   volume.set_size_bytes(size_bytes);
 }

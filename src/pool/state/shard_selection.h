@@ -1,0 +1,25 @@
+#pragma once
+
+// Chooses the shards over which a volume is striped, as a pure function. See journal/volume-width.md.
+
+#include <map>
+#include <vector>
+
+#include "pool/state/replicated_state.h"
+
+namespace fedpool::pool {
+
+// The IOPS of each member's device. A member without an entry offers only its grants.
+using DeviceIops = std::map<ServerId, double>;
+
+// Returns `free_bytes`, which is indexed by shard_index, with 0 for each shard that should get no part of the
+// `added_bytes` of `volume`. The remaining shards are few, and such that:
+// - If the added part gets all of the pool's target IOPS, no server gets more than the pool's grants on it plus a small
+//   fraction of its device.
+// - The part takes at most half of the free bytes of each, so that later volumes find enough shards too.
+// Returns `free_bytes` unchanged if that needs most of the shards.
+std::vector<uint64_t> select_volume_shards(const ReplicatedState& state, const DeviceIops& device_iops,
+                                           const proto::VolumeLayout& volume, uint64_t added_bytes,
+                                           std::vector<uint64_t> free_bytes);
+
+}  // namespace fedpool::pool

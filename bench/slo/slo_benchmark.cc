@@ -493,6 +493,7 @@ class ScenarioRun {
   void print_group(const std::string& prefix, const PoolGroup& group, std::vector<size_t>& missed_counts) {
     TenantResults total;
     size_t missed_count = 0;
+    std::set<size_t> missed_windows;
     double worst_late_fraction = 0;
     for (const TenantResults& results : group.results) {
       std::ranges::copy(results.read_latencies, std::back_inserter(total.read_latencies));
@@ -505,15 +506,16 @@ class ScenarioRun {
         if (window.is_met()) continue;
         ++missed_count;
         ++missed_counts[index];
+        missed_windows.insert(index);
       }
     }
     fmt::print(
         "pools={} missed={} worst_window_late={:.2f}% read_p99_ms={:.1f} write_p99_ms={:.1f} predicted_ms={:.1f} "
-        "max_ms={:.0f} delivered={:.2f}\n",
+        "max_ms={:.0f} delivered={:.2f} missed_windows={}\n",
         prefix, missed_count, 100 * worst_late_fraction, get_quantile_ms(total.read_latencies, 0.99),
         get_quantile_ms(total.write_latencies, 0.99), to_seconds(predict_p99(group)) * 1000,
         std::max(get_quantile_ms(total.read_latencies, 1), get_quantile_ms(total.write_latencies, 1)),
-        total.completed_units / to_seconds(duration_) / group.promised_iops);
+        total.completed_units / to_seconds(duration_) / group.promised_iops, fmt::join(missed_windows, ","));
   }
 
   Options options_;

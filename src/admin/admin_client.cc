@@ -269,9 +269,9 @@ Task<Result<SloReport>> AdminClient::get_slo_report(std::string pool_name, Durat
 }
 
 Task<Result<VolumeDetails>> AdminClient::get_volume_details(std::string pool_name, std::string volume_name) {
-  const Result<VolumeInfo> volume = co_await get_volume(pool_name, volume_name);
-  if (!volume.ok()) co_return volume.status();
-  VolumeDetails details{*volume};
+  const Result<proto::PoolLayout> layout = co_await fetch_volume_layout(pool_name, volume_name);
+  if (!layout.ok()) co_return layout.status();
+  VolumeDetails details{make_volume_info(*layout, layout->volumes(0)), replication::list_volume_shards(layout->volumes(0)).size()};
   proto::ListAttachmentsRequest request;
   request.set_volume_name(volume_name);
   const auto response = co_await call_voter(pool_name, request);
@@ -303,18 +303,19 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
                                                  volume_name, format_size(volume->size_bytes)));
 }
 
-Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::string volume_name) {
+Task<Result<proto::PoolLayout>> AdminClient::fetch_volume_layout(std::string pool_name, std::string volume_name) {
   proto::LayoutSelection selection;
   selection.add_volume_names(volume_name);
   selection.set_omits_shards(true);
-  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
+  Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
+  if (!layout.ok() || !layout->volumes().empty()) co_return layout;
+  co_return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool_name, volume_name));
+}
+
+Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::string volume_name) {
+  const Result<proto::PoolLayout> layout = co_await fetch_volume_layout(pool_name, volume_name);
   if (!layout.ok()) co_return layout.status();
-  const auto volume = std::ranges::find(layout->volumes(), volume_name, &proto::VolumeLayout::name);
-  if (volume == layout->volumes().end())
-    co_return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool_name, volume_name));
-  VolumeInfo info = make_volume_info(*layout, *volume);
-  info.shard_count = replication::list_volume_shards(*volume).size();
-  co_return info;
+  co_return make_volume_info(*layout, layout->volumes(0));
 }
 
 Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,

@@ -32,7 +32,6 @@ struct VolumeInfo {
   std::string volume_name;
   uint64_t size_bytes = 0;
   std::string export_name;  // The form that is never reused. Empty if the source lacks the volume's identifier.
-  size_t shard_count = 0;   // Over how many shards it is striped. Set only by get_volume().
 
   auto operator<=>(const VolumeInfo&) const = default;
 };
@@ -46,6 +45,7 @@ VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
 
 struct VolumeDetails {
   VolumeInfo volume;
+  size_t shard_count = 0;  // Over how many shards it is striped.
   std::optional<std::vector<proto::Attachment>> attachments;  // Absent while no manager knows them.
 };
 
@@ -196,6 +196,8 @@ class AdminClient {
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   // Fails with kNotFound also while the directory still lists a pool that is being deleted.
+  // The layout has this volume and no other.
+  Task<Result<proto::PoolLayout>> fetch_volume_layout(std::string pool_name, std::string volume_name);
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection);
   Task<Result<std::vector<std::string>>> list_outage_effects(const std::vector<proto::ServerRecord>& servers,
                                                              std::set<uint64_t> server_ids);

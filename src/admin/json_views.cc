@@ -168,7 +168,7 @@ Json make_json(const VolumeDetails& details) {
             {"report_age_ms", attachment.report_age_ms()}};
   };
   Json document = make_json(details.volume);
-  document["shard_count"] = details.volume.shard_count;
+  document["shard_count"] = details.shard_count;
   document["attachments"] = details.attachments ? make_array(*details.attachments, make_attachment) : Json();
   return document;
 }

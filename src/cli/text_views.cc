@@ -324,7 +324,7 @@ std::string format_text(const admin::VolumeDetails& details) {
   Table summary({"", ""});
   summary.add_row({"Volume", details.volume.pool_name + "/" + details.volume.volume_name});
   summary.add_row({"Size", format_size(details.volume.size_bytes)});
-  summary.add_row({"Shards", format_count(details.volume.shard_count)});
+  summary.add_row({"Shards", format_count(details.shard_count)});
   summary.add_row({"Export", details.volume.export_name});
   if (!details.attachments || details.attachments->empty()) {
     summary.add_row({"Attached", details.attachments ? "no" : "unknown until a manager has heard from the gateways"});

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "base/test_hooks.h"
+#include "base/units.h"
 #include "pool/state/shard_queries.h"
 #include "replication/volume_layout.h"
 
@@ -47,8 +48,8 @@ std::vector<uint32_t> rank_shards(const proto::VolumeLayout& volume, const std::
   for (uint32_t index = 0; index < free_bytes.size(); ++index) {
     if (free_bytes[index] > 0) indices.push_back(index);
   }
-  std::ranges::stable_sort(indices, std::greater(),
-                           [&](uint32_t index) { return std::tuple<bool, uint64_t>(is_used[index], free_bytes[index]); });
+  std::ranges::sort(indices, std::greater(),
+                           [&](uint32_t index) { return std::tuple<bool, uint64_t, uint32_t>(is_used[index], free_bytes[index], ~index); });
   return indices;
 }
 
@@ -75,7 +76,7 @@ std::vector<uint64_t> select_volume_shards(const ReplicatedState& state, const D
   // A narrower volume would have to skip the shards of the slowest server, and leave only those to the last volumes.
   const double min_limit = std::ranges::min_element(limits, {}, &TrafficLimits::value_type::second)->second;
   const uint64_t stripe_bytes = volume.stripe_blocks() * kBlockBytes;
-  for (size_t width = std::max(kMinWidth, static_cast<size_t>(std::ceil(1 / min_limit)));
+  for (size_t width = std::max(kMinWidth, getenv("NOMIN") ? 0 : static_cast<size_t>(std::ceil(1 / min_limit)));
        width < ranked_indices.size(); width += width / 4) {
     const uint64_t column_bytes = round_up(divide_rounding_up(added_bytes, width), stripe_bytes);
     TrafficLimits remaining_limits = limits;
@@ -85,7 +86,7 @@ std::vector<uint64_t> select_volume_shards(const ReplicatedState& state, const D
       if (free_bytes[index] < 2 * column_bytes ||
           !try_reserve_traffic(remaining_limits, state.get_shards()[index], 1 / static_cast<double>(width)))
         continue;
-      selected_bytes[index] = free_bytes[index];
+      selected_bytes[index] = 2 * column_bytes;
       if (++selected_count < width) continue;
       FEDPOOL_COVER("pool.narrow_volume");
       return selected_bytes;

@@ -12,8 +12,8 @@ namespace fedpool::pool {
 // The IOPS of each member's device. A member without an entry offers only its grants.
 using DeviceIops = std::map<ServerId, double>;
 
-// Returns `free_bytes`, which is indexed by shard_index, with 0 for each shard that should get no part of the
-// `added_bytes` of `volume`. The remaining shards are few, and such that:
+// Returns, by shard_index, the part of `free_bytes` over which grow_volume() should spread the `added_bytes` of
+// `volume`. That is an equal amount in each of few shards, such that:
 // - If the added part gets all of the pool's target IOPS, no server gets more than the pool's grants on it plus a small
 //   fraction of its device.
 // - The part takes at most half of the free bytes of each, so that later volumes find enough shards too.

@@ -1,7 +1,10 @@
 #include "pool/state/volume_allocation.h"
 
+#include <absl/numeric/int128.h>
+
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
@@ -47,22 +50,16 @@ std::vector<uint32_t> select_shards(const std::vector<uint64_t>& free_bytes, uin
   return indices;
 }
 
-// Returns, by shard_index, the same number of stripes for each shard, or all that fit in it. That number is the highest
-// for which their sum is at most `max_stripe_count`.
-std::vector<uint64_t> count_equal_rows(const std::vector<uint64_t>& free_bytes, uint64_t stripe_bytes,
-                                       uint64_t max_stripe_count) {
+// Returns, by shard_index, the share of `stripe_count` in proportion to the stripes that fit, rounded down.
+std::vector<uint64_t> divide_stripes(const std::vector<uint64_t>& free_bytes, uint64_t stripe_bytes,
+                                     uint64_t stripe_count) {
   std::vector<uint64_t> row_counts;
+  row_counts.reserve(free_bytes.size());
   for (const uint64_t bytes : free_bytes) row_counts.push_back(bytes / stripe_bytes);
-  const auto count_stripes_at_level = [&](uint64_t level) {
-    uint64_t stripe_count = 0;
-    for (const uint64_t row_count : row_counts) stripe_count += std::min(row_count, level);
-    return stripe_count;
-  };
-  uint64_t level = 0;
-  for (uint64_t increment = std::bit_floor(max_stripe_count); increment > 0; increment /= 2) {
-    if (count_stripes_at_level(level + increment) <= max_stripe_count) level += increment;
-  }
-  for (uint64_t& row_count : row_counts) row_count = std::min(row_count, level);
+  const uint64_t free_count = std::reduce(row_counts.begin(), row_counts.end());
+  if (free_count <= stripe_count) return row_counts;
+  for (uint64_t& row_count : row_counts)
+    row_count = absl::Uint128Low64(absl::uint128(row_count) * stripe_count / free_count);
   return row_counts;
 }
 
@@ -91,7 +88,7 @@ void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<u
   };
   // One segment per distinct count would grow with the square of the shards. So the rows that all shards have come
   // first, and then one segment for each bit of the remaining counts.
-  const std::vector<uint64_t> row_counts = count_equal_rows(free_bytes, stripe_bytes, missing_count);
+  const std::vector<uint64_t> row_counts = divide_stripes(free_bytes, stripe_bytes, missing_count);
   const std::vector<uint32_t> used_indices = select_shards(row_counts, 1, SIZE_MAX);
   uint64_t common_count = UINT64_MAX;
   for (const uint32_t index : used_indices) common_count = std::min(common_count, row_counts[index]);

@@ -23,14 +23,17 @@ uint64_t sum_capacity(const proto::ShardPlan& plan) {
   return std::reduce(plan.capacity_bytes().begin(), plan.capacity_bytes().end());
 }
 
-// A pool with one copy, whose grants always follow its plan.
+// A pool with one copy, whose grants always follow its plan. Its shards are dealt round-robin to the servers, whose
+// identifiers are 1 + their index in `device_iops`.
 class Catalog {
  public:
-  Catalog(uint64_t capacity_bytes, uint32_t shard_count) {
+  Catalog(uint64_t capacity_bytes, uint32_t shard_count, uint64_t iops = 0, const std::vector<double>& device_iops = {}) {
+    for (const double entry : device_iops) device_iops_.emplace(ServerId{device_iops_.size() + 1}, entry);
     proto::PoolCommand command;
     command.mutable_header()->set_name("db");
     command.mutable_header()->set_next_volume_id(1);
     command.mutable_header()->mutable_target()->set_copies(1);
+    command.mutable_header()->mutable_target()->set_iops(iops);
     EXPECT_OK(apply_command(command));
     EXPECT_OK(set_capacity(capacity_bytes, shard_count));
   }
@@ -47,7 +50,11 @@ class Catalog {
     request.set_name(name);
     if constexpr (requires { request.size_bytes(); }) request.set_size_bytes(size_bytes);
     if constexpr (requires { request.request_id(); }) request.set_request_id(request_id);
-    return commit_change(make_command(state_, request));
+    if constexpr (requires { request.size_bytes(); }) {
+      return commit_change(make_command(state_, request, /*can_raise_grants=*/true, device_iops_));
+    } else {
+      return commit_change(make_command(state_, request));
+    }
   }
 
   Status create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id = 0) {
@@ -61,16 +68,21 @@ class Catalog {
   }
 
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
+  [[nodiscard]] std::vector<uint32_t> list_shards(const std::string& name) const {
+    return replication::list_volume_shards(*state_.find_volume(name));
+  }
 
   Status commit_change(const Result<proto::PoolCommand>& change) {
     FEDPOOL_RETURN_IF_ERROR(change.status());
     FEDPOOL_RETURN_IF_ERROR(apply_command(*change));
+    if (!change->has_plan()) return absl::OkStatus();
     proto::PoolCommand command;
     for (int index = 0; index < state_.get_shards().size(); ++index) {
       proto::ShardRecord& shard = *command.add_shards();
       shard.set_shard_index(index);
       *shard.mutable_config() = replication::make_initial_config({}, index, {{}}, {});
       *shard.add_grants()->mutable_grant() = state_.make_required_grant(index);
+      if (!device_iops_.empty()) shard.mutable_grants(0)->mutable_server()->set_server_id(1 + index % device_iops_.size());
     }
     return apply_command(command);
   }
@@ -82,6 +94,7 @@ class Catalog {
   }
 
   ReplicatedState state_;
+  DeviceIops device_iops_;
 };
 
 TEST(ShardPlan, DividesAnyCapacityWithoutPadding) {
@@ -122,11 +135,11 @@ TEST(VolumeAllocation, OnePercentOfAVolumeSpansEveryShard) {
 }
 
 TEST(VolumeAllocation, WholeCapacityStaysUsableAfterRandomChanges) {
-  for (uint64_t seed = 0; seed < 100; ++seed) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
-    uint64_t capacity_bytes = (256 + random.draw_below(1 << (8 + seed % 20))) * kBlockBytes;
-    Catalog catalog(capacity_bytes, 1 + random.draw_below(20));
+    uint64_t capacity_bytes = (256 + random.draw_below(1 << (8 + seed / 2 % 20))) * kBlockBytes;
+    Catalog catalog(capacity_bytes, 1 + random.draw_below(20), 100, std::vector<double>(seed % 2 * 20, 1000));
     const ReplicatedState& state = catalog.get_state();
     for (int step = 0; step < 40; ++step) {
       const std::string name = fmt::format("volume-{}", random.draw_below(6));
@@ -146,6 +159,76 @@ TEST(VolumeAllocation, WholeCapacityStaysUsableAfterRandomChanges) {
       ASSERT_LE(sum_capacity(state.get_plan()), capacity_bytes + state.get_shards().size() * kMiB);
     }
   }
+}
+
+constexpr uint64_t kWidePoolBytes = 40 * kTiB;
+constexpr uint32_t kWideShardCount = 1280;
+
+Catalog make_wide_catalog(uint64_t iops, double first_device_iops = 20000) {
+  std::vector<double> device_iops(320, 20000);
+  device_iops.front() = first_device_iops;
+  return {kWidePoolBytes, kWideShardCount, iops, device_iops};
+}
+
+TEST(VolumeWidth, FollowsTheSizeOfTheVolume) {
+  Catalog catalog = make_wide_catalog(6000);
+  ASSERT_OK(catalog.create_volume("small", 42 * kGiB));
+  ASSERT_OK(catalog.create_volume("second", 42 * kGiB));
+  EXPECT_EQ(catalog.list_shards("small").size(), 8);
+  EXPECT_THAT(catalog.list_shards("second"), Each(testing::Not(testing::AnyOfArray(catalog.list_shards("small")))));
+  ASSERT_OK(catalog.create_volume("large", kTiB));
+  EXPECT_THAT(catalog.list_shards("large").size(), testing::AllOf(testing::Ge(64), testing::Le(80)));
+  const std::vector<uint32_t> shard_indices = catalog.list_shards("small");
+  ASSERT_OK(catalog.resize_volume("small", 84 * kGiB));
+  EXPECT_EQ(catalog.list_shards("small"), shard_indices);
+}
+
+TEST(VolumeWidth, ServersOfEachVolumeCanCarryTheWholeTarget) {
+  constexpr uint64_t kIops = 100'000;
+  constexpr size_t kServerCount = 320;
+  for (const double first_device_iops : {20000, 2000}) {
+    Catalog catalog = make_wide_catalog(kIops, first_device_iops);
+    for (int volume_index = 0; volume_index < 400; ++volume_index) {
+      const std::string name = fmt::format("volume-{}", volume_index);
+      ASSERT_OK(catalog.create_volume(name, kWidePoolBytes / 400 / kMiB * kMiB));
+      std::vector<uint64_t> shard_bytes(kWideShardCount);
+      const proto::VolumeLayout& volume = *catalog.get_state().find_volume(name);
+      add_allocated_bytes(volume, shard_bytes);
+      std::vector<double> server_iops(kServerCount);
+      for (uint32_t index = 0; index < kWideShardCount; ++index)
+        server_iops[index % kServerCount] += static_cast<double>(kIops * shard_bytes[index]) / volume.size_bytes();
+      for (size_t index = 0; index < kServerCount; ++index) {
+        // The last volumes must take the free space where it is.
+        const double limit_iops = (volume_index < 390 ? 1.0 : 1.5) * kIops / kServerCount + 0.05 * (index == 0 ? first_device_iops : 20000);
+        ASSERT_LE(server_iops[index], 1.01 * limit_iops) << name << " server_index=" << index;
+      }
+      if (volume_index < 200) ASSERT_LT(catalog.list_shards(name).size(), kWideShardCount / 4) << name;
+    }
+  }
+}
+
+TEST(VolumeWidth, LastVolumeFillsUnequalShardsWithFewSegments) {
+  Random random(1);
+  Catalog catalog = make_wide_catalog(6000);
+  const ReplicatedState& state = catalog.get_state();
+  size_t max_width = 0;
+  for (int step = 0; step < 3000; ++step) {
+    const std::string name = fmt::format("volume-{}", random.draw_below(1000));
+    const uint64_t added_bytes = (1 + random.draw_below(40 * kGiB / kBlockBytes)) * kBlockBytes;
+    if (const proto::VolumeLayout* volume = state.find_volume(name); volume == nullptr) {
+      ASSERT_OK(catalog.create_volume(name, added_bytes));
+      max_width = std::max(max_width, catalog.list_shards(name).size());
+    } else {
+      ASSERT_OK(random.draw_bool(0.5) ? catalog.delete_volume(name)
+                                      : catalog.resize_volume(name, volume->size_bytes() + added_bytes));
+    }
+  }
+  EXPECT_LE(max_width, 32);
+  ASSERT_OK(catalog.create_volume("rest", kWidePoolBytes - state.get_volume_bytes()));
+  EXPECT_EQ(state.get_volume_bytes(), kWidePoolBytes);
+  EXPECT_THAT(state.get_allocated_bytes(), testing::Pointwise(testing::Le(), state.get_plan().capacity_bytes()));
+  EXPECT_LE(sum_capacity(state.get_plan()), kWidePoolBytes + kWideShardCount * kMiB);
+  EXPECT_LE(state.find_volume("rest")->segments_size(), 20);
 }
 
 TEST(VolumeAllocation, LastStripeOnAFullShardGrowsOnlyWithItsGrant) {

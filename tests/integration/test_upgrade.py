@@ -75,7 +75,7 @@ def check_stopped_state(fleet: Fleet, expected: ExpectedState, needs_recovery: b
     fleet.spawn_processes(*expected.removed_servers)
     fleet.start_processes(*server_names, "gateway")
     if needs_recovery:
-        assert not any(shard["may_lack_writes"] for shard in recover_cluster(fleet.cli)["pools"][0]["shards"])
+        assert not any(shard["may_lack_known_writes"] for shard in recover_cluster(fleet.cli)["pools"][0]["shards"])
     handle = fleet.connect_volume(EXPORT_NAME)
     verify_volume(handle, expected)
     members = fleet.wait_for_healthy_pool(POOL_NAME, *expected.removed_servers, *expected.drained_servers)["members"]
@@ -97,8 +97,6 @@ def test_opens_a_stored_state_on_other_hosts(loopback_fleet: Fleet, archive_path
     check_stopped_state(loopback_fleet, stored_states.load_archive(loopback_fleet, archive_path), needs_recovery)
 
 
-# The set-up must catch the previous release in a transient state, and can time out on a busy host.
-@pytest.mark.slow
 @pytest.mark.parametrize("state_name", stored_states.STATES)
 def test_opens_a_state_of_the_previous_release_in_place(previous_fleet: Fleet, binary: Path, state_name: str) -> None:
     """Unlike an archive, this keeps the addresses and the shared memory."""

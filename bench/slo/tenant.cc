@@ -81,7 +81,8 @@ Task<> Tenant::generate_requests(Duration duration) {
   // During each period, one volume gets the whole load of the pool.
   const Duration hot_period = from_seconds(load.value("hot_period_s", 0.0));
   std::exponential_distribution draw_interval(specification_.at("iops").get<double>() *
-                                              load.at("rate_fraction").get<double>() / (hot_period > 0s ? 1 : volume_count_));
+                                              load.at("rate_fraction").get<double>() /
+                                              (hot_period > 0s ? 1 : volume_count_));
   const double read_fraction = load.at("read_percent").get<double>() / 100;
   const nlohmann::json burst = load.value("burst", nlohmann::json());
   const double burst_phase = random.draw_fraction();

@@ -15,9 +15,9 @@
 #include "consensus/leader_client.h"
 #include "membership/server_record.h"
 #include "pool/status_relay.h"
+#include "replication/volume_layout.h"
 #include "rpc/call_errors.h"
 #include "rpc/hedged_call.h"
-#include "replication/volume_layout.h"
 #include "runtime/paced_queries.h"
 
 namespace fedpool::admin {
@@ -271,7 +271,8 @@ Task<Result<SloReport>> AdminClient::get_slo_report(std::string pool_name, Durat
 Task<Result<VolumeDetails>> AdminClient::get_volume_details(std::string pool_name, std::string volume_name) {
   const Result<proto::PoolLayout> layout = co_await fetch_volume_layout(pool_name, volume_name);
   if (!layout.ok()) co_return layout.status();
-  VolumeDetails details{make_volume_info(*layout, layout->volumes(0)), replication::list_volume_shards(layout->volumes(0)).size()};
+  VolumeDetails details{make_volume_info(*layout, layout->volumes(0)),
+                        replication::list_volume_shards(layout->volumes(0)).size()};
   proto::ListAttachmentsRequest request;
   request.set_volume_name(volume_name);
   const auto response = co_await call_voter(pool_name, request);

@@ -45,7 +45,7 @@ VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
 
 struct VolumeDetails {
   VolumeInfo volume;
-  size_t shard_count = 0;  // Over how many shards it is striped.
+  size_t shard_count = 0;                                     // Over how many shards it is striped.
   std::optional<std::vector<proto::Attachment>> attachments;  // Absent while no manager knows them.
 };
 

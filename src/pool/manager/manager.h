@@ -71,7 +71,9 @@ class Manager {
       // A new volume can take smaller stripes instead.
       constexpr bool kMayUseReserve = std::is_same_v<Request, proto::ResizeVolumeRequest>;
       if (!co_await can_acquire_excess_bytes(context_, make_change().value_or(proto::PoolCommand()), kMayUseReserve))
-        make_change = [&] { return make_command(context_.state, request, /*can_raise_grants=*/false, get_device_iops()); };
+        make_change = [&] {
+          return make_command(context_.state, request, /*can_raise_grants=*/false, get_device_iops());
+        };
     }
     // The loss of any other change is visible, but that of a revocation silently readmits a key.
     constexpr RackRequirement kRequirement = std::is_same_v<Request, proto::RevokeCredentialRequest>

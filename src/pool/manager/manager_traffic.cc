@@ -157,7 +157,7 @@ Task<> Manager::shift_grants() {
   };
   while (true) {
     co_await sleep_for(context_.server.runtime, kSkewSamplingPeriod);
-    if (context_.needs_recovery() || getenv("NOSHIFT")) continue;
+    if (context_.needs_recovery()) continue;
     (co_await context_.log.commit_command(request_shift)).IgnoreError();
     if (state.get_plan().requested_fractions().empty()) continue;
     co_await sleep_for(context_.server.runtime, kShiftAwardTime);

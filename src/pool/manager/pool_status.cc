@@ -393,8 +393,9 @@ void add_blocked_volumes(proto::PoolStatus& status,
   }
   for (proto::VolumeStatus& volume : *status.mutable_volumes()) volume.set_is_blocked(names.contains(volume.name()));
   if (names.empty()) return;
-  status.add_warnings(fmt::format("the shards that serve no reads or no writes block parts of {} of {}: {}", names.size(),
-                                  format_count(volumes.size(), "volume"), format_name_list(names, kMaxListedNameCount)));
+  status.add_warnings(fmt::format("the shards that serve no reads or no writes block parts of {} of {}: {}",
+                                  names.size(), format_count(volumes.size(), "volume"),
+                                  format_name_list(names, kMaxListedNameCount)));
 }
 
 void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations,

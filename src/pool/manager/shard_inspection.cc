@@ -67,7 +67,8 @@ void add_outage(proto::PoolStatus& status, proto::PoolState state, const Outage&
 }
 
 // `unlocated_shards` have no config in `collected`.
-void add_outages(proto::PoolStatus& status, const CollectedLayout& collected, const std::set<uint32_t>& unlocated_shards = {}) {
+void add_outages(proto::PoolStatus& status, const CollectedLayout& collected,
+                 const std::set<uint32_t>& unlocated_shards = {}) {
   Observations observations;
   Outage unreadable{unlocated_shards.size()};
   Outage unwritable;

@@ -122,8 +122,8 @@ Status check_object_capacity(const ReplicatedState& state, const proto::PoolComm
 }
 
 // Adds the grown volume to `command`, and raises the capacity of shards whose free space was less than a stripe.
-Status add_grown_volume(const ReplicatedState& state, const DeviceIops& device_iops, proto::VolumeLayout volume, uint64_t size_bytes,
-                        proto::PoolCommand& command) {
+Status add_grown_volume(const ReplicatedState& state, const DeviceIops& device_iops, proto::VolumeLayout volume,
+                        uint64_t size_bytes, proto::PoolCommand& command) {
   std::vector<uint64_t> free_bytes = get_free_bytes(state);
   const uint64_t added_bytes = size_bytes - volume.size_bytes();
   // The shards keep the capacity of the previous target while the new shards lack theirs.

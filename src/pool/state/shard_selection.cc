@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kMinWidth = 8;
 // The part of a device that a volume may use beyond the grants of its pool.
-const double kUngrantedDeviceFraction = getenv("H") ? atof(getenv("H")) : 0.05;
+constexpr double kUngrantedDeviceFraction = 0.05;
 constexpr double kFractionTolerance = 1e-9;
 
 // By server: the fraction of the pool's requests that its replicas can serve.
@@ -48,8 +48,9 @@ std::vector<uint32_t> rank_shards(const proto::VolumeLayout& volume, const std::
   for (uint32_t index = 0; index < free_bytes.size(); ++index) {
     if (free_bytes[index] > 0) indices.push_back(index);
   }
-  std::ranges::sort(indices, std::greater(),
-                           [&](uint32_t index) { return std::tuple<bool, uint64_t, uint32_t>(is_used[index], free_bytes[index], ~index); });
+  std::ranges::sort(indices, std::greater(), [&](uint32_t index) {
+    return std::tuple<bool, uint64_t, uint32_t>(is_used[index], free_bytes[index], ~index);
+  });
   return indices;
 }
 
@@ -71,13 +72,13 @@ std::vector<uint64_t> select_volume_shards(const ReplicatedState& state, const D
                                            const proto::VolumeLayout& volume, uint64_t added_bytes,
                                            std::vector<uint64_t> free_bytes) {
   const std::vector<uint32_t> ranked_indices = rank_shards(volume, free_bytes);
-  if (ranked_indices.size() <= kMinWidth || getenv("ALL")) return free_bytes;
+  if (ranked_indices.size() <= kMinWidth) return free_bytes;
   const TrafficLimits limits = compute_traffic_limits(state, device_iops);
   // A narrower volume would have to skip the shards of the slowest server, and leave only those to the last volumes.
   const double min_limit = std::ranges::min_element(limits, {}, &TrafficLimits::value_type::second)->second;
   const uint64_t stripe_bytes = volume.stripe_blocks() * kBlockBytes;
-  for (size_t width = std::max(kMinWidth, getenv("NOMIN") ? 0 : static_cast<size_t>(std::ceil(1 / min_limit)));
-       width < ranked_indices.size(); width += width / 4) {
+  for (size_t width = std::max(kMinWidth, static_cast<size_t>(std::ceil(1 / min_limit))); width < ranked_indices.size();
+       width += width / 4) {
     const uint64_t column_bytes = round_up(divide_rounding_up(added_bytes, width), stripe_bytes);
     TrafficLimits remaining_limits = limits;
     std::vector<uint64_t> selected_bytes(free_bytes.size());

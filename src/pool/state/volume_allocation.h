@@ -14,9 +14,9 @@ namespace fedpool::pool {
 uint64_t choose_stripe_bytes(uint64_t volume_bytes, uint64_t capacity_bytes, size_t shard_count);
 
 // Appends segments until the volume holds `size_bytes`, a multiple of kBlockBytes, and sets its size. Takes from
-// the shards in proportion to `free_bytes`, so that none is left for the last volume alone. The sum of `free_bytes` must cover the growth. If it does so only in
-// fragments smaller than a stripe, some shards get less than one stripe more than they have free. The number of new
-// segments is at most logarithmic in the size of a shard.
+// the shards in proportion to `free_bytes`, so that none is left for the last volume alone. The sum of `free_bytes`
+// must cover the growth. If it does so only in fragments smaller than a stripe, some shards get less than one stripe
+// more than they have free. The number of new segments is at most logarithmic in the size of a shard.
 void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<uint64_t> free_bytes);
 
 // Each volume with a stripe in a shard is one object in the stores of its replicas, whose indexes hold one object per

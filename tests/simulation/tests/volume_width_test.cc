@@ -32,7 +32,8 @@ class VolumeWidth : public testing::Test {
     EXPECT_LE(std::ranges::count_if(status.volumes(), &proto::VolumeStatus::is_blocked), kVolumeCount / 2);
     EXPECT_THAT(status.warnings(), testing::Contains(testing::HasSubstr("of 8 volumes: volume-0")));
     for (const proto::VolumeStatus& volume : status.volumes()) {
-      EXPECT_EQ(cluster.run_task(gateway.read("db", volume.name(), 0, kMiB)).ok(), !volume.is_blocked()) << volume.name();
+      EXPECT_EQ(cluster.run_task(gateway.read("db", volume.name(), 0, kMiB)).ok(), !volume.is_blocked())
+          << volume.name();
     }
   }
 

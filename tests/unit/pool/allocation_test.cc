@@ -27,7 +27,8 @@ uint64_t sum_capacity(const proto::ShardPlan& plan) {
 // identifiers are 1 + their index in `device_iops`.
 class Catalog {
  public:
-  Catalog(uint64_t capacity_bytes, uint32_t shard_count, uint64_t iops = 0, const std::vector<double>& device_iops = {}) {
+  Catalog(uint64_t capacity_bytes, uint32_t shard_count, uint64_t iops = 0,
+          const std::vector<double>& device_iops = {}) {
     for (const double entry : device_iops) device_iops_.emplace(ServerId{device_iops_.size() + 1}, entry);
     proto::PoolCommand command;
     command.mutable_header()->set_name("db");
@@ -82,7 +83,8 @@ class Catalog {
       shard.set_shard_index(index);
       *shard.mutable_config() = replication::make_initial_config({}, index, {{}}, {});
       *shard.add_grants()->mutable_grant() = state_.make_required_grant(index);
-      if (!device_iops_.empty()) shard.mutable_grants(0)->mutable_server()->set_server_id(1 + index % device_iops_.size());
+      if (!device_iops_.empty())
+        shard.mutable_grants(0)->mutable_server()->set_server_id(1 + index % device_iops_.size());
     }
     return apply_command(command);
   }
@@ -199,7 +201,8 @@ TEST(VolumeWidth, ServersOfEachVolumeCanCarryTheWholeTarget) {
         server_iops[index % kServerCount] += static_cast<double>(kIops * shard_bytes[index]) / volume.size_bytes();
       for (size_t index = 0; index < kServerCount; ++index) {
         // The last volumes must take the free space where it is.
-        const double limit_iops = (volume_index < 390 ? 1.0 : 1.5) * kIops / kServerCount + 0.05 * (index == 0 ? first_device_iops : 20000);
+        const double limit_iops =
+            (volume_index < 390 ? 1.0 : 1.5) * kIops / kServerCount + 0.05 * (index == 0 ? first_device_iops : 20000);
         ASSERT_LE(server_iops[index], 1.01 * limit_iops) << name << " server_index=" << index;
       }
       if (volume_index < 200) ASSERT_LT(catalog.list_shards(name).size(), kWideShardCount / 4) << name;

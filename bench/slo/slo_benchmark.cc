@@ -240,23 +240,24 @@ class ScenarioRun {
     group.is_scored = pool.at("load").at("rate_fraction").get<double>() <= 1 && pool.value("is_scored", true);
   }
 
-  // Prints the means over the volumes. A gateway has a session per shard, and a link per server.
+  // A gateway has a session for each shard of a volume, and a link to each of its servers.
   void print_volume_widths(PoolId pool_id) {
     const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id);
-    double width_sum = 0;
-    double server_sum = 0;
+    std::vector<size_t> shard_counts;
+    std::vector<size_t> server_counts;
     for (const proto::VolumeLayout& volume : layout.volumes()) {
+      const std::vector<uint32_t> shard_indices = replication::list_volume_shards(volume);
       std::set<std::string> server_names;
-      for (const uint32_t shard_index : replication::list_volume_shards(volume)) {
-        ++width_sum;
+      for (const uint32_t shard_index : shard_indices) {
         for (const proto::ShardMember& replica : layout.shards(static_cast<int>(shard_index)).replicas())
           server_names.insert(replica.server().name());
       }
-      server_sum += static_cast<double>(server_names.size());
+      shard_counts.push_back(shard_indices.size());
+      server_counts.push_back(server_names.size());
     }
-    fmt::print("pool={} shard_count={} member_count={} shards_per_volume={:.1f} servers_per_volume={:.1f}\n",
-               layout.name(), layout.shards_size(), cluster_.get_pool_status(pool_id).members_size(),
-               width_sum / layout.volumes_size(), server_sum / layout.volumes_size());
+    fmt::print("pool={} shard_count={} member_count={} shards_by_volume={} servers_by_volume={}\n", layout.name(),
+               layout.shards_size(), cluster_.get_pool_status(pool_id).members_size(), fmt::join(shard_counts, ","),
+               fmt::join(server_counts, ","));
   }
 
   proto::PoolStatus fetch_pool(const std::string& pool_name) {

@@ -72,12 +72,13 @@ std::vector<uint64_t> select_volume_shards(const ReplicatedState& state, const D
                                            const proto::VolumeLayout& volume, uint64_t added_bytes,
                                            std::vector<uint64_t> free_bytes) {
   const std::vector<uint32_t> ranked_indices = rank_shards(volume, free_bytes);
-  if (ranked_indices.size() <= kMinWidth) return free_bytes;
+  const uint64_t stripe_bytes = volume.stripe_blocks() * kBlockBytes;
+  const size_t full_width = std::min<size_t>(ranked_indices.size(), added_bytes / stripe_bytes);
+  if (full_width <= kMinWidth) return free_bytes;
   const TrafficLimits limits = compute_traffic_limits(state, device_iops);
   // A narrower volume would have to skip the shards of the slowest server, and leave only those to the last volumes.
   const double min_limit = std::ranges::min_element(limits, {}, &TrafficLimits::value_type::second)->second;
-  const uint64_t stripe_bytes = volume.stripe_blocks() * kBlockBytes;
-  for (size_t width = std::max(kMinWidth, static_cast<size_t>(std::ceil(1 / min_limit))); width < ranked_indices.size();
+  for (size_t width = std::max(kMinWidth, static_cast<size_t>(std::ceil(1 / min_limit))); width < full_width;
        width += width / 4) {
     const uint64_t column_bytes = round_up(divide_rounding_up(added_bytes, width), stripe_bytes);
     TrafficLimits remaining_limits = limits;

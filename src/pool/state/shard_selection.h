@@ -17,7 +17,7 @@ using DeviceIops = std::map<ServerId, double>;
 // - If the added part gets all of the pool's target IOPS, no server gets more than the pool's grants on it plus a small
 //   fraction of its device.
 // - The part takes at most half of the free bytes of each, so that later volumes find enough shards too.
-// Returns `free_bytes` unchanged if that needs most of the shards.
+// Returns `free_bytes` unchanged if that needs most of the shards, or about one for each stripe.
 std::vector<uint64_t> select_volume_shards(const ReplicatedState& state, const DeviceIops& device_iops,
                                            const proto::VolumeLayout& volume, uint64_t added_bytes,
                                            std::vector<uint64_t> free_bytes);

@@ -57,10 +57,6 @@ bool CommitState::is_awaiting_read(VersionedRange write) const {
          !aborts_any_block(write);
 }
 
-size_t CommitState::count_seal_records() const {
-  return seals_.size() + aborted_writes_.size() - std::min(aborted_writes_.size(), kMaxAbortedWritesCount);
-}
-
 bool CommitState::is_rewrite_after_abort(Version version, VersionedRange write) const {
   return std::ranges::any_of(aborted_writes_, [&](const AbortedWrites& writes) {
     return write.version.epoch < version.epoch && version.epoch == writes.last_rewrite.epoch &&
@@ -92,6 +88,21 @@ bool CommitState::may_have_incomplete(Version converged_through, VersionRange ve
   };
   return incomplete_through_ >= converged_through && incomplete_through_ > versions.after &&
          versions.through > complete_through_ && std::ranges::none_of(complete_ranges_, is_covering);
+}
+
+void CommitState::set_incomplete_blocks(uint64_t epoch, ExtentList extents) {
+  if (epoch <= incomplete_blocks_epoch_) return;
+  incomplete_blocks_epoch_ = epoch;
+  incomplete_blocks_ = std::move(extents);
+}
+
+bool CommitState::has_incomplete_rewrite(VersionedRange write) const {
+  for (uint64_t block = write.blocks.begin; block < write.blocks.end;) {
+    const Extent incomplete = find_extent(incomplete_blocks_, block);
+    if (incomplete.version <= write.version) return false;
+    block = incomplete.blocks.end;
+  }
+  return !aborts_any_block(write);
 }
 
 void CommitState::mark_complete(VersionRange versions) {
@@ -130,6 +141,8 @@ void CommitState::merge(const proto::CommitState& other) {
                     std::back_inserter(complete_ranges_));
   std::ranges::copy(decode_array<std::vector<VersionRange>>(to_bytes(other.seals())), std::back_inserter(seals_));
   std::ranges::transform(other.aborted_writes(), std::back_inserter(aborted_writes_), AbortedWrites::from_message);
+  set_incomplete_blocks(other.incomplete_blocks_epoch(),
+                        decode_extents(to_bytes(other.incomplete_blocks())).value_or(ExtentList()));
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
 }
 
@@ -142,6 +155,8 @@ proto::CommitState CommitState::to_message() const {
   *message.mutable_complete_through() = to_text(get_object_bytes(complete_through_));
   *message.mutable_complete_ranges() = to_text(get_array_bytes(complete_ranges_));
   for (const AbortedWrites& writes : aborted_writes_) *message.add_aborted_writes() = writes.to_message();
+  *message.mutable_incomplete_blocks() = encode_extents(incomplete_blocks_);
+  message.set_incomplete_blocks_epoch(incomplete_blocks_epoch_);
   return message;
 }
 

@@ -132,6 +132,9 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
       std::move(request.checksums),           header.watermark};
   write.is_reversible = true;
   write.priority = get_write_priority(header);
+  if (write.priority != store::WritePriority::kRecovery && !member.get_seal_space().admit_write(header.volume_id)) {
+    co_return member.is_standby() ? ReplyStatus::kOverloaded : ReplyStatus::kNoSpace;
+  }
   // The reservation covers all pieces, so that a refused write leaves nothing behind.
   market::SpaceBudget::Reservation reservation;
   if (!(co_await member.get_context().space.reserve_space(write, reservation, get_standby_use(member, header))).ok()) {
@@ -322,10 +325,10 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (has_other_owner(*state, request.owner_id())) response.set_owner_gateway_id(state->owner_gateway_id);
   attach_resumptions(response, member.get_resumptions());
   if (!is_granted) co_return response;
+  *response.mutable_commit_state() = state->commit_state.to_message();
   state->commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
   response.set_resumption_token(member.get_resumption_token());
-  *response.mutable_commit_state() = state->commit_state.to_message();
   const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
   if (!tail.ok()) co_return tail.status();
   response.set_tail(encode_extents(*tail));
@@ -366,7 +369,7 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   CommitState sealed = commit_state;
   sealed.merge(request.commit_state());
   // A refused seal must not stay in memory, because every later synchronization would have to store it.
-  if (sealed.count_seal_records() > commit_state.count_seal_records() && !member.has_seal_space()) {
+  if (!member.get_seal_space().has_space(volume_id, member.make_seal_record(sealed))) {
     FEDPOOL_COVER("replication.seal_refused");
     co_return absl::ResourceExhaustedError("the metadata map has no space for another seal");
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <climits>
-#include <utility>
+#include <iterator>
 
 namespace fedpool::replication {
 
@@ -20,11 +20,10 @@ std::vector<uint32_t> list_shard_indices(const proto::VolumeSegment& segment) {
 
 std::vector<uint32_t> list_volume_shards(const proto::VolumeLayout& volume) {
   std::vector<uint32_t> indices;
-  for (const proto::VolumeSegment& segment : volume.segments()) {
-    std::vector<uint32_t> added = list_shard_indices(segment);
-    if (!std::ranges::is_sorted(added)) std::ranges::sort(added);
-    std::ranges::set_union(std::exchange(indices, {}), added, std::back_inserter(indices));
-  }
+  for (const proto::VolumeSegment& segment : volume.segments())
+    std::ranges::copy(list_shard_indices(segment), std::back_inserter(indices));
+  std::ranges::sort(indices);
+  indices.erase(std::ranges::unique(indices).begin(), indices.end());
   return indices;
 }
 

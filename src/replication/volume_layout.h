@@ -9,7 +9,7 @@
 namespace fedpool::replication {
 
 std::vector<uint32_t> list_shard_indices(const proto::VolumeSegment& segment);
-// Returns the shards of all segments, sorted and without duplicates.
+// Returns the shards in which the volume has a stripe. Sorted.
 std::vector<uint32_t> list_volume_shards(const proto::VolumeLayout& volume);
 
 // Uses shard_bitmap wherever that is smaller.

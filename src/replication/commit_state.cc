@@ -19,9 +19,8 @@ constexpr size_t kMaxAbortedWritesCount = 256;
 bool aborts_every_block(std::span<const AbortedWrites> list, VersionedRange write) {
   while (!write.blocks.empty()) {
     const uint64_t block = write.blocks.begin;
-    const auto writes = std::ranges::find_if(list, [&](const AbortedWrites& other) {
-      return other.aborts_any_block({write.version, {block, block + 1}});
-    });
+    const auto writes = std::ranges::find_if(
+        list, [&](const AbortedWrites& other) { return other.aborts_any_block({write.version, {block, block + 1}}); });
     if (writes == list.end()) return false;
     write.blocks.begin = find_extent(writes->reported, block).blocks.end;
   }

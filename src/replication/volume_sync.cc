@@ -212,6 +212,26 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
 }
 
 Task<Status> VolumeSync::copy_extents(MergedExtents extents) {
+  const Status status = co_await copy_all_extents(extents);
+  if (!absl::IsResourceExhausted(status)) co_return status;
+  for (const MergedExtent& extent : extents) FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_if_needed(extent, sources_));
+  co_return absl::OkStatus();
+}
+
+// Each member admits the uncommitted writes that fit its own undo space, so those of all sources may not fit, and only
+// a gateway can release them. If the sources without `extent` suffice, the replica merges just those, as if the holders
+// were unreachable.
+Task<Status> VolumeSync::copy_if_needed(MergedExtent extent, SyncSources others) {
+  others.members &= ~extent.holders;
+  if (extent.is_zero || !others.can_sync()) co_return co_await copy_all_extents({extent});
+  FEDPOOL_COVER("replication.minority_version_omitted");
+  const Result<MergedExtents> missing = co_await resolve_missing_extents(extent.blocks, others.members);
+  if (!missing.ok()) co_return missing.status();
+  for (const MergedExtent& lower : *missing) FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_if_needed(lower, others));
+  co_return absl::OkStatus();
+}
+
+Task<Status> VolumeSync::copy_all_extents(MergedExtents extents) {
   const Result<MergedExtents> unreadable = co_await copier_.copy_extents(std::move(extents));
   if (!unreadable.ok()) co_return unreadable.status();
   for (const MergedExtent& extent : *unreadable) {

@@ -68,14 +68,14 @@ ExtentCopier::ExtentCopier(Member& member, const SyncSources& sources, VolumeId 
       object_id_(member.get_object_id(volume_id)),
       first_skipped_(first_skipped) {}
 
-Task<Result<MergedExtents>> ExtentCopier::copy_extents(MergedExtents extents, store::WritePriority priority) {
+Task<Result<MergedExtents>> ExtentCopier::copy_extents(MergedExtents extents) {
   const uint64_t max_batch_blocks = member_.get_shaped_store().get_max_fetch_blocks();
   const std::vector<MergedExtents> batches = make_batches(extents, max_batch_blocks);
   const uint64_t concurrency =
       kMinConcurrentBatches * max_batch_blocks * batches.size() / (count_data_blocks(extents) + 1);
   MergedExtents unreadable;
   const auto copy = [&](size_t index) -> Task<Status> {
-    Status status = co_await copy_batch(batches[index], priority);
+    Status status = co_await copy_batch(batches[index]);
     if (!absl::IsDataLoss(status)) co_return status;
     std::ranges::copy(batches[index], std::back_inserter(unreadable));
     co_return absl::OkStatus();
@@ -91,15 +91,14 @@ Task<Status> ExtentCopier::store_lost_block(MergedExtent extent) {
   const Buffer marker = make_lost_block_marker(object_id_, extent.blocks.begin, extent.version);
   const MergedExtents batch{extent};
   const store::BlockData data{{extent}, marker, compute_block_checksums(marker)};
-  Status status = co_await member_.get_suspect_blocks().add_lost_block(
-      {object_id_.volume_id, extent.blocks.begin}, store_batch(batch, data, store::WritePriority::kRecovery));
+  Status status = co_await member_.get_suspect_blocks().add_lost_block({object_id_.volume_id, extent.blocks.begin},
+                                                                       store_batch(batch, data));
   member_.notify_change();
   co_return status;
 }
 
-Task<Status> ExtentCopier::copy_batch(const MergedExtents& batch, store::WritePriority priority) {
-  if (batch.front().is_zero)
-    co_return co_await store_batch(batch, {ExtentList(batch.begin(), batch.end())}, store::WritePriority::kRecovery);
+Task<Status> ExtentCopier::copy_batch(const MergedExtents& batch) {
+  if (batch.front().is_zero) co_return co_await store_batch(batch, {ExtentList(batch.begin(), batch.end())});
   co_await member_.get_context().sync_steps.admit_work(estimate_transfer_cpu_time(0));
   Status failure;
   for (const size_t index : rank_holders(get_common_holders(batch))) {
@@ -107,7 +106,7 @@ Task<Status> ExtentCopier::copy_batch(const MergedExtents& batch, store::WritePr
     const Result<store::BlockData> data =
         co_await peers_.fetch_blocks(member_, index, object_id_.volume_id, get_batch_blocks(batch));
     --pending_fetch_counts_[index];
-    if (data.ok()) co_return co_await store_batch(batch, *data, priority);
+    if (data.ok()) co_return co_await store_batch(batch, *data);
     if (absl::IsDataLoss(data.status())) continue;
     ++failed_fetch_counts_[index];
     failure.Update(data.status());
@@ -131,20 +130,18 @@ std::vector<size_t> ExtentCopier::rank_holders(MemberSet holders) const {
   return indices;
 }
 
-Task<Status> ExtentCopier::store_batch(const MergedExtents& batch, const store::BlockData& data,
-                                       store::WritePriority priority) {
+Task<Status> ExtentCopier::store_batch(const MergedExtents& batch, const store::BlockData& data) {
   co_await member_.get_context().sync_steps.admit_work(
       estimate_transfer_cpu_time(batch.size() + count_data_blocks(batch)));
   const uint64_t byte_count = count_data_blocks(batch) * kBlockBytes;
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_shaped_store().run_with_permit(
-      shaper::IoClass::kRepair, true, byte_count, write_batch(batch, data, priority)));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_shaped_store().run_with_permit(shaper::IoClass::kRepair, true,
+                                                                                 byte_count, write_batch(batch, data)));
   if (first_skipped_ == kMaxVersion) member_.add_copied_bytes(byte_count);
   if (!sources_.quorum->get_replicas()[sources_.own_index]) check_stop_point("batch_copied");
   co_return absl::OkStatus();
 }
 
-Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::BlockData& data,
-                                       store::WritePriority priority) {
+Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::BlockData& data) {
   if (!member_.has_config(sources_.quorum->get_config().number()) || member_.is_deleted(object_id_.volume_id)) {
     co_return absl::AbortedError("the config or the volume changed");
   }
@@ -163,7 +160,6 @@ Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::
       writes.back().is_reversible =
           !is_void && fetched.version < first_skipped_ &&
           (fetched.version > expected.version || reversible_versions_.contains(fetched.version));
-      if (writes.back().is_reversible) writes.back().priority = priority;
     }
   }
   co_return co_await member_.write_detached(std::move(writes));

@@ -20,18 +20,16 @@ class ExtentCopier {
   }
 
   // Returns the extents that it has left out, because each holder has a corrupt block in or near them.
-  // `priority` applies to the uncommitted versions.
-  Task<Result<MergedExtents>> copy_extents(MergedExtents extents,
-                                           store::WritePriority priority = store::WritePriority::kRecovery);
+  Task<Result<MergedExtents>> copy_extents(MergedExtents extents);
   // Stores the marker of lost_block.h for an extent of one block.
   Task<Status> store_lost_block(MergedExtent extent);
 
  private:
   // Fails with kDataLoss if each holder has a corrupt block within the batch.
-  Task<Status> copy_batch(const MergedExtents& batch, store::WritePriority priority);
+  Task<Status> copy_batch(const MergedExtents& batch);
   [[nodiscard]] std::vector<size_t> rank_holders(MemberSet holders) const;
-  Task<Status> store_batch(const MergedExtents& batch, const store::BlockData& data, store::WritePriority priority);
-  Task<Status> write_batch(const MergedExtents& batch, const store::BlockData& data, store::WritePriority priority);
+  Task<Status> store_batch(const MergedExtents& batch, const store::BlockData& data);
+  Task<Status> write_batch(const MergedExtents& batch, const store::BlockData& data);
 
   Member& member_;
   const SyncSources& sources_;

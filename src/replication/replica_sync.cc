@@ -7,7 +7,6 @@
 #include "replication/epoch.h"
 #include "replication/hidden_block_check.h"
 #include "replication/member_calls.h"
-#include "replication/tail.h"
 #include "replication/volume_sync.h"
 
 namespace fedpool::replication {
@@ -36,10 +35,6 @@ class SyncPass {
   }
 
   Task<Status> run_pass(VerificationProgress& progress) {
-    for (const VolumeId volume_id : member_.list_stored_volumes()) {
-      if (!member_.is_deleted(volume_id))
-        watermarks_[volume_id] = member_.get_volume_state(volume_id)->commit_state.get_watermark();
-    }
     co_await contact_sources();
     if (has_new_token_) co_return absl::AbortedError("a source may have rebooted since its answer");
     require_resumed_disks();
@@ -131,8 +126,6 @@ class SyncPass {
     for (const auto& [volume_id, end_block] : end_blocks_) {
       if (member_.is_deleted(volume_id)) continue;
       FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.persist_seals(volume_id));
-      // The replica may have missed the release of earlier epochs, and need their space for the copies.
-      if (sources_.can_sync()) release_settled_writes(member_, volume_id, watermarks_[volume_id]);
       VolumeSync volume(member_, sources_, volume_id);
       // A void version of this replica may lie beyond the last block of every source.
       const uint64_t local_end_block = sources_.is_replica_leaving() ? get_sync_end_block(member_, volume_id) : 0;
@@ -148,8 +141,6 @@ class SyncPass {
   SyncSources sources_;
   bool has_new_token_ = false;
   std::map<VolumeId, uint64_t> end_blocks_;
-  // From before the first call, so the seals below them were on a majority when the sources answered.
-  std::map<VolumeId, Version> watermarks_;
 };
 
 Task<> sync_under_config(Member& member, uint64_t config_number, VerificationProgress& progress) {

@@ -38,16 +38,4 @@ Task<Result<ExtentList>> read_tail(Member& member, VolumeId volume_id, uint64_t 
   co_return tail;
 }
 
-void release_settled_writes(Member& member, VolumeId volume_id, Version watermark) {
-  const VolumeView view = member.get_view(volume_id);
-  Version after;
-  for (const VersionedRange write : view.list_uncommitted_writes()) {
-    if (write.version > watermark) break;
-    if (!view.commit_state->aborts_any_block(write) && !view.commit_state->may_be_deferred(write.version)) continue;
-    view.store.release_versions(view.object_id, {after, {write.version.epoch, write.version.sequence - 1}});
-    after = write.version;
-  }
-  view.store.release_versions(view.object_id, {after, watermark});
-}
-
 }  // namespace fedpool::replication

@@ -10,8 +10,4 @@ namespace fedpool::replication {
 // cost follows the writes above the watermark, and those since each seal that is not known to be empty.
 Task<Result<ExtentList>> read_tail(Member& member, VolumeId volume_id, uint64_t first_block);
 
-// Frees what the writes up to `watermark` have replaced, unless they are or may become aborted. Requires that the
-// member knows every seal below `watermark`.
-void release_settled_writes(Member& member, VolumeId volume_id, Version watermark);
-
 }  // namespace fedpool::replication

@@ -211,33 +211,8 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
   co_return missing;
 }
 
-// Each member admits the uncommitted writes that fit its own undo space, so those of all sources may not fit, and only
-// a gateway can release them. They must not take the room of its rewrites.
 Task<Status> VolumeSync::copy_extents(MergedExtents extents) {
-  Status status = co_await copy_all_extents(extents, store::WritePriority::kPipelined);
-  if (!absl::IsResourceExhausted(status)) co_return status;
-  co_return co_await copy_needed_extents(std::move(extents), sources_);
-}
-
-// Where the sources without an extent suffice, the replica merges just those, as if its holders were unreachable.
-Task<Status> VolumeSync::copy_needed_extents(MergedExtents extents, SyncSources sources) {
-  MergedExtents needed;
-  for (const MergedExtent& extent : extents) {
-    const SyncSources others = sources.select_members(~extent.holders);
-    if (extent.is_zero || !others.can_sync()) {
-      needed.push_back(extent);
-      continue;
-    }
-    FEDPOOL_COVER("replication.minority_version_omitted");
-    Result<MergedExtents> missing = co_await resolve_missing_extents(extent.blocks, others.members);
-    if (!missing.ok()) co_return missing.status();
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_needed_extents(*std::move(missing), others));
-  }
-  co_return co_await copy_all_extents(std::move(needed), store::WritePriority::kRecovery);
-}
-
-Task<Status> VolumeSync::copy_all_extents(MergedExtents extents, store::WritePriority priority) {
-  const Result<MergedExtents> unreadable = co_await copier_.copy_extents(std::move(extents), priority);
+  const Result<MergedExtents> unreadable = co_await copier_.copy_extents(std::move(extents));
   if (!unreadable.ok()) co_return unreadable.status();
   for (const MergedExtent& extent : *unreadable) {
     FEDPOOL_COVER("replication.sync_source_corrupt");

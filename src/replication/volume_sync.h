@@ -36,8 +36,6 @@ class VolumeSync {
   Task<Result<MergedExtents>> select_newer_extents(BlockRange blocks, const Comparison& comparison);
   Task<Result<MergedExtents>> resolve_missing_extents(BlockRange blocks, MemberSet members);
   Task<Status> copy_extents(MergedExtents extents);
-  Task<Status> copy_needed_extents(MergedExtents extents, SyncSources sources);
-  Task<Status> copy_all_extents(MergedExtents extents, store::WritePriority priority);
   Task<Status> copy_single_block(uint64_t block);
   [[nodiscard]] bool can_mark_lost(const Extent& extent) const;
   Task<bool> is_overwritten_on_majority(BlockRange block);

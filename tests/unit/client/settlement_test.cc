@@ -357,37 +357,6 @@ TEST_F(SettlementTest, FailedWriteOnAStandbyAndOneReplicaDoesNotDisappearAfterAR
 
 enum class Shortage { kUndoBlocks, kIndex, kNone };
 
-TEST_F(SettlementTest, FullReplicasConvergeWithoutAWriteOfAMinority) {
-  Gateway& crashed = fill_shard(3, 0);
-  cut_links(crashed, {1, 2});
-  start_write(crashed, kDeferredBlock, 2);
-  simulation.advance_time(5ms);
-  crashed.process.pause();
-  for (const size_t index : {1, 2}) fill_store(index);
-  commit_config(replication::renew_config(config));
-  ASSERT_NO_FATAL_FAILURE(converge_shard());
-
-  for (const size_t index : {1, 2}) free_store(index);
-  Gateway& reader = add_gateway();
-  const int value = read_block(reader, kDeferredBlock);
-  ASSERT_NE(value, kFailedRead);
-  stop_server(0);
-  EXPECT_EQ(read_block(reader, kDeferredBlock), value);
-}
-
-TEST_F(SettlementTest, FullReplicaDoesNotSynchronizeWithoutAWriteOfAMajority) {
-  Gateway& crashed = fill_shard(3, 0);
-  cut_links(crashed, {2});
-  start_write(crashed, kDeferredBlock, 2);
-  simulation.advance_time(5ms);
-  crashed.process.pause();
-  fill_store(2);
-  commit_config(replication::renew_config(config));
-  EXPECT_FALSE(simulation.wait_until([&] { return servers[2].get_status().synced_number == config.number(); }, 30s));
-  free_store(2);
-  ASSERT_NO_FATAL_FAILURE(converge_shard());
-}
-
 class FullTail : public SettlementTest, public testing::WithParamInterface<Shortage> {};
 INSTANTIATE_TEST_SUITE_P(Shortages, FullTail,
                          testing::Values(Shortage::kUndoBlocks, Shortage::kIndex, Shortage::kNone));

@@ -37,6 +37,29 @@ Without the idle watermark, the last write of each shard stayed uncommitted for 
 release frame without a reply, so that a member applies it also after a change of the config. It costs one frame per member for
 a write that no other follows within 100 ms. The release joins the confirming journal write that follows within 250 ms.
 
+### Failed rewrites accumulate
+
+About one seed in 800 of `full_disks`, which leaves the grants no shared undo space, still ends with a shard that does not converge or
+cannot store a block again. All examined seeds have one of these causes:
+
+- A synchronization copies the uncommitted writes of all members. Each member has admitted only its own, so their union takes the
+  room of the rewrite.
+- A rewrite that fails or is interrupted stores another copy of the tail. Only a successful rewrite frees that, so the first failure is
+  usually final.
+- A new replica misses the release of earlier epochs.
+- One rewrite is larger than the undo space: 202 blocks in seed 3567, probably after an aborted trim.
+
+| Attempt, each added to the previous one | Failing seeds of 4,000 (simulated) |
+|---|---|
+| None | 5 |
+| aafb0256: a replica without space omits the versions that its other sources make unnecessary | 5 |
+| c27be4ed: such versions must also fit four times, like a pipelined write | 4 |
+| a21da2c5: a synchronization releases the settled writes of earlier epochs | 3 |
+
+The rows ran on different commits of the other code, and the differences are within the noise. Each attempt changes rules on which safety
+depends, so all three are withdrawn. A fix needs two operations in the store: a rewrite that shares the blocks of the version that it
+repeats, and the rollback of an aborted write.
+
 ## The reserve
 
 The sellable 98% could not change, because sold disks must keep their grants. Taking the allowances (0.5%) from the 1.5% that repairs
@@ -72,7 +95,7 @@ majority was reachable. A repair was admitted by a flag, whatever its catalog an
 
 With 224 bytes per object, a disk of 32 MiB accepted 378 instead of 479 volumes, and one of 16 MiB fewer than 200. With 144 both tests hold.
 Two thresholds and the count of seal records are gone. One case remains: a member whose map is 7/8 full, and whose peers have admitted more
-seals or longer tails than it has reserved, refuses that seal. It then moves, but a read that needs it for a majority fails until then.
+seals or longer tails than it has reserved, refuses that seal. A list of incomplete blocks is not part of the allowance either. The member then moves, but a read that needs it for a majority fails until then.
 
 ## Cost
 

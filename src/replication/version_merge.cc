@@ -25,7 +25,18 @@ MemberSet select_members_at_least(const VersionReports& reports, uint64_t block,
 // kRequired: no report can ever replace the void version.
 enum class VoidVerdict { kIgnore, kUndecided, kRequired };
 
-// `judge_void(block, highest void version, highest other version)` returns a VoidVerdict.
+// Returns the highest version below `limit` that a member reports for `block`.
+MergedExtent find_highest_below(const VersionReports& reports, uint64_t block, Version limit) {
+  MergedExtent highest;
+  for (const size_t index : MemberIndices(reports.get_members())) {
+    const Extent extent = find_extent(reports.get_extents(index), block);
+    if (extent.version < limit) add_candidate(highest, extent, index);
+  }
+  return highest;
+}
+
+// `judge_void(piece, highest void extent, highest other version)` returns a VoidVerdict. It may shorten the piece, and
+// select a lower void extent.
 template <typename VoidPredicate, typename VerdictFunction>
 MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, VoidPredicate is_void,
                              VerdictFunction judge_void) {
@@ -44,7 +55,7 @@ MergedExtents merge_versions(BlockRange blocks, const VersionReports& reports, V
     if (highest_void.version > highest.version) {
       // A lower void version has overwritten nothing that `highest` does not supersede.
       const MemberSet hiding_members = select_members_at_least(reports, piece.begin, highest.version) & void_members;
-      const VoidVerdict verdict = judge_void(piece.begin, highest_void.version, highest.version);
+      const VoidVerdict verdict = judge_void(piece, highest_void, highest.version);
       if (verdict != VoidVerdict::kIgnore) highest = highest_void;
       highest.is_undecided = verdict == VoidVerdict::kUndecided;
       highest.void_holders = verdict == VoidVerdict::kRequired ? highest_void.holders : hiding_members;
@@ -74,7 +85,7 @@ bool has_previous_contents(Version void_version, Version reported_version, Membe
 }  // namespace
 
 MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& reports) {
-  return merge_versions(blocks, reports, [](Version) { return false; }, [](auto...) { return VoidVerdict::kIgnore; });
+  return merge_versions(blocks, reports, [](Version) { return false; }, [](auto&...) { return VoidVerdict::kIgnore; });
 }
 
 MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
@@ -96,7 +107,7 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
     }
     return true;
   };
-  const auto judge_void = [&](uint64_t block, Version version, Version reported_version) {
+  const auto judge_version = [&](uint64_t block, Version version, Version reported_version) {
     FEDPOOL_COVER("replication.void_version_reported");
     if (can_ignore_void_versions(block, reported_version, reports.get_members(), current)) return VoidVerdict::kIgnore;
     const MemberSet absent = quorum.get_all() & ~reports.get_members() & ~unreadable &
@@ -105,11 +116,26 @@ MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports,
     // A restarted replica catches up by itself, but other members only with the convergence that this verdict delays.
     const MemberSet later_current = current | absent | quorum.get_replicas();
     // An absent member may report any version that is not void. Lower void versions then hide nothing.
-    const Version later_version = absent.any() ? commit_state.skip_void_versions(version) : reported_version;
+    const Version later_version =
+        absent.any() ? std::max(commit_state.skip_void_versions(version), reported_version) : reported_version;
     const bool can_decide_later =
         can_ignore_void_versions(block, later_version, reports.get_members() | absent, later_current);
     return can_decide_later && !FEDPOOL_PLANTED_BUG("accept_void_version") ? VoidVerdict::kUndecided
                                                                            : VoidVerdict::kRequired;
+  };
+  // A lower void version may be the required one. An aborted version above it must then not replace it.
+  const auto judge_void = [&](BlockRange& piece, MergedExtent& selected, Version reported_version) {
+    const VoidVerdict verdict = judge_version(piece.begin, selected.version, reported_version);
+    while (verdict == VoidVerdict::kRequired && commit_state.aborts_any_block({selected.version, piece})) {
+      const MergedExtent lower = find_highest_below(reports, piece.begin, selected.version);
+      if (lower.version <= reported_version) break;
+      piece = commit_state.find_uniform_prefix(piece);
+      if (!commit_state.aborts_any_block({selected.version, piece})) break;
+      const VoidVerdict upper_verdict = judge_version(piece.begin, selected.version, lower.version);
+      if (upper_verdict != VoidVerdict::kIgnore) return upper_verdict;
+      selected = lower;
+    }
+    return verdict;
   };
   MergedExtents merged =
       merge_versions(blocks, reports, [&](Version version) { return commit_state.is_void(version); }, judge_void);

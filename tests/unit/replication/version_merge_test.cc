@@ -71,6 +71,32 @@ TEST(VersionMerge, WriteWithoutAQuorumBetweenTwoVoidVersionsSelectsNeither) {
   EXPECT_EQ(resolve_versions({0, 1}, reports, commit_state, quorum, quorum.get_all()).front().version, kAcknowledged);
 }
 
+TEST(VersionMerge, AbortedVersionOfAMinorityDoesNotReplaceADeferredOne) {
+  const ShardQuorum quorum(make_config(2, 1));
+  CommitState commit_state;
+  commit_state.add_seal({kAcknowledged, kHigherVoid});
+  commit_state.mark_incomplete(kHigherVoid);
+  // The higher version is aborted only in block 1.
+  commit_state.add_aborted_writes({{kAcknowledged, kHigherVoid}, {{{0, 1}, kHigherVoid}, {{1, 2}, kVoid}}});
+  const ExtentList deferred{{{0, 2}, kVoid, false}};
+  const ExtentList aborted{{{0, 2}, kHigherVoid, false}};
+  VersionReports reports;
+  reports.add_report(0, deferred);
+  reports.add_report(2, aborted);
+  const auto resolve_blocks = [&] { return resolve_versions({0, 2}, reports, commit_state, quorum, quorum.get_all()); };
+  // The absent replica may have acknowledged a version between the two.
+  EXPECT_TRUE(resolve_blocks().back().is_undecided);
+  EXPECT_FALSE(resolve_blocks().back().is_lost);
+
+  reports.add_report(1, deferred);
+  const MergedExtents extents = resolve_blocks();
+  ASSERT_EQ(extents.size(), 2);
+  EXPECT_EQ(extents[0].version, kHigherVoid);
+  EXPECT_EQ(extents[1].version, kVoid);
+  EXPECT_EQ(extents[1].void_holders, MemberSet(0b011));
+  EXPECT_FALSE(extents[1].is_lost || extents[1].is_undecided);
+}
+
 TEST(VersionMerge, VoidVersionBelowAReportedVersionHidesNothing) {
   EXPECT_EQ(resolve_block(make_config(2, 1), {kAcknowledged, kVoid, kLowerVoid}).version, kAcknowledged);
 }

@@ -1,5 +1,6 @@
 // The survivors of a pool's group have missed configs under which writes were acknowledged.
 
+#include "admin/json_views.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -65,6 +66,40 @@ TEST(LostConfig, ShardThatNoSurvivorKnowsIsPlacedAnewOnlyUnderAPlan) {
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 1min));
   EXPECT_EQ(cluster.read_block(pool_id, block_index, 1).value_or(Block()), make_block(0));
 }
+
+// The parameter says whether the survivor has stored the growth of the pool.
+class VolumeOnNewShards : public testing::TestWithParam<bool> {};
+
+TEST_P(VolumeOnNewShards, IsRefusedOrBlocksTheRecoveryWhileItsHoldersAreSilent) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
+  cluster.advance_time(5s);
+  SimulatedServer& survivor = cluster.get_server(cluster.get_pool_status(pool_id).members(0));
+  if (!GetParam()) survivor.crash();
+  cluster.advance_time(30s);
+  ASSERT_EQ(set_target(cluster, {.capacity_bytes = 256 * kMiB, .copy_count = 1}).ok(), GetParam());
+  cluster.advance_time(30s);
+  survivor.crash();
+  cluster.advance_time(30s);
+  std::cout << cluster.run_task(cluster.get_admin().create_volume("db", "second", kMiB)).status() << "\n";
+  cluster.advance_time(10s);
+  std::cout << cluster.get_pool_layout(pool_id).volumes_size() << " " << cluster.get_pool_layout(pool_id).shards_size() << "\n";
+  if (cluster.get_pool_layout(pool_id).volumes_size() == 1) return;
+  std::vector<std::string> voter_names;
+  for (const SimulatedServer* voter : list_voters(cluster, pool_id)) voter_names.push_back(voter->get_name());
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (server.is_serving() && server.find_group(consensus::GroupId{to_number(pool_id)}) != nullptr) server.crash();
+    if (server.is_serving() && !server.get_instance()->get_ledger().get_grants().empty()) server.crash();
+  }
+  survivor.start();
+  cluster.advance_time(30s);
+  cluster.refresh_join_addresses();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(voter_names)));
+  std::cout << admin::make_json(cluster.plan_recovery().value()).dump() << "\n";
+  EXPECT_THAT(cluster.plan_recovery().value().pools(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(WithOrWithoutKnownGrowth, VolumeOnNewShards, testing::Bool());
 
 TEST(LostConfig, SurvivorsOfAPartitionDoNotServeEarlierData) {
   LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});

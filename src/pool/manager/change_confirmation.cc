@@ -124,6 +124,14 @@ Task<ServerIds> poll_members(ManagerContext& context, uint64_t awaited_revision,
   }
 }
 
+// Returns the servers that have not answered, and form a majority of a shard.
+Task<ServerNames> poll_majorities(ManagerContext& context, uint64_t awaited_revision) {
+  const auto is_sufficient = [&](const ServerIds& answered_ids) {
+    return check_majorities(context, answered_ids).ok();
+  };
+  co_return find_missing_majorities(context, co_await poll_members(context, awaited_revision, is_sufficient));
+}
+
 }  // namespace
 
 Task<Confirmation> confirm_catalog(ManagerContext& context, RackRequirement requirement) {
@@ -162,12 +170,16 @@ Task<Confirmation> confirm_pool_deletion(ManagerContext& context) {
   }
 }
 
+Task<Status> confirm_shard_count(ManagerContext& context) {
+  const ServerNames names = co_await poll_majorities(context, context.state.get_snapshot().catalog_revision());
+  if (names.empty()) co_return absl::OkStatus();
+  co_return absl::FailedPreconditionError(fmt::format(
+      "a majority of a shard of pool {} does not answer, and may not know of its other shards; restart {} or, {}",
+      context.state.get_header().name(), format_name_list(names, kMaxListedNameCount), kRecoveryRemedy));
+}
+
 Task<Status> check_deletion_quorum(ManagerContext& context) {
-  const auto is_sufficient = [&](const ServerIds& answered_ids) {
-    return check_majorities(context, answered_ids).ok();
-  };
-  const ServerIds answered_ids = co_await poll_members(context, /*awaited_revision=*/0, is_sufficient);
-  const ServerNames names = find_missing_majorities(context, answered_ids);
+  const ServerNames names = co_await poll_majorities(context, /*awaited_revision=*/0);
   if (names.empty()) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(
       fmt::format("a majority of a shard of pool {} does not answer, and could serve the deleted data; delete with "

@@ -96,7 +96,12 @@ TEST_F(VolumeOnNewShards, IsRefusedUntilTheEarlierShardsKnowOfTheGrowth) {
 }
 
 TEST_F(VolumeOnNewShards, BlocksTheRecoveryWhileAPossibleHolderIsSilent) {
-  ASSERT_OK(grow_pool());
+  // As a voter, it would know the configs of all shards.
+  survivor_.crash();
+  grow_pool().IgnoreError();
+  survivor_.start();
+  cluster_.advance_time(10s);
+  ASSERT_EQ(survivor_.find_group(consensus::GroupId{to_number(pool_id_)}), nullptr);
   ASSERT_OK(create_volume("deleted"));
   ASSERT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", "deleted", /*is_forced=*/true)));
   cluster_.advance_time(10s);

@@ -43,8 +43,12 @@ replication::RequestHeader Ownership::make_header(replication::FrameType type) c
           .flags = state_.commit_state.has_aborted_writes() ? replication::RequestHeader::kAbortedWrites : uint8_t{0},
           .volume_id = state_.volume_id,
           .owner_id = state_.owner_id,
-          .version = replication::get_epoch_start(epoch_),
-          .watermark = state_.commit_state.get_watermark()};
+          .version = replication::get_epoch_start(epoch_)};
+}
+
+void Ownership::set_informed_members(MemberSet members) {
+  const bool is_safe = route_->is_write_quorum(members) || FEDPOOL_PLANTED_BUG("watermark_without_seal");
+  uninformed_members_ = is_safe ? MemberSet() : route_->get_all() & ~members;
 }
 
 void Ownership::end_epoch() {
@@ -70,6 +74,7 @@ void Ownership::send_release(MemberSet members, uint16_t probe_flags) const {
   header.probe_flags = probe_flags;
   for (const size_t index : MemberIndices(members)) {
     header.grant_id = route_->get_grant_id(index);
+    header.watermark = get_watermark(index);
     replication::send_request(route_->get_channel(index).get_link(), header);
   }
 }
@@ -98,6 +103,12 @@ void Ownership::start_write(UncommittedWrite& write) {
   if (last_sequence_ == replication::kMaxSequence) end_epoch();
 }
 
+void Ownership::reduce_tail_limit(uint64_t sequence) {
+  if (sequence <= reduction_sequence_) return;
+  reduction_sequence_ = last_sequence_;
+  tail_limit_ = std::max(1.0, std::min<double>(tail_limit_, get_tail_length()) / 2);
+}
+
 void Ownership::mark_readable(UncommittedWrite& write) {
   if (!std::exchange(write.is_readable, true)) became_readable_.notify_all();
 }
@@ -106,6 +117,7 @@ void Ownership::commit_write(UncommittedWrite& write) {
   FEDPOOL_CHECK(write.is_linked() && write.version.epoch == epoch_, "sequence={} is no uncommitted write of epoch={:x}",
                 write.version.sequence, epoch_);
   write.unlink();
+  tail_limit_ = std::min<double>(kMaxTailWriteCount, tail_limit_ + 1 / tail_limit_);
   mark_readable(write);
   advance_watermark();
 }

@@ -1,5 +1,7 @@
 #include "admin/admin_client.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <ranges>
@@ -86,6 +88,25 @@ Status translate_manager_status(const Status& status) {
   return absl::IsUnknown(status) ? absl::UnavailableError(status.message()) : status;
 }
 
+// Splits "VOLUME" or "VOLUME/ID".
+std::pair<std::string, std::string> split_unique_id(const std::string& volume_name) {
+  return absl::StrSplit(volume_name, absl::MaxSplits('/', 1));
+}
+
+// Moves the ID from the name of `request` to its volume_id, so that the manager refuses any other volume of that name.
+Status resolve_unique_id(const proto::PoolRef& pool, auto& request) {
+  const auto [name, unique_id] = split_unique_id(request.name());
+  if (unique_id.empty()) return absl::OkStatus();
+  uint32_t volume_id = 0;
+  if (!absl::SimpleAtoi(unique_id.substr(unique_id.find('-') + 1), &volume_id) ||
+      unique_id != make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume_id})) {
+    return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool.name(), request.name()));
+  }
+  request.set_name(name);
+  request.set_volume_id(volume_id);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 proto::PoolTarget make_target(const TargetChange& fields) {
@@ -111,6 +132,7 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
                                                                    std::string* warning) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
+  if constexpr (requires { request.volume_id(); }) FEDPOOL_CO_RETURN_IF_ERROR(resolve_unique_id(*pool, request));
   auto response = co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request), warning);
   FEDPOOL_CO_RETURN_IF_ERROR(translate_manager_status(response.status()));
   co_return response;
@@ -272,7 +294,7 @@ Task<Result<VolumeDetails>> AdminClient::get_volume_details(std::string pool_nam
   if (!volume.ok()) co_return volume.status();
   VolumeDetails details{*volume};
   proto::ListAttachmentsRequest request;
-  request.set_volume_name(volume_name);
+  request.set_volume_name(volume->volume_name);
   const auto response = co_await call_voter(pool_name, request);
   if (response.ok() && response->is_complete()) {
     details.attachments.emplace(response->attachments().begin(), response->attachments().end());
@@ -303,13 +325,17 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
 }
 
 Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::string volume_name) {
+  const auto [name, unique_id] = split_unique_id(volume_name);
   proto::LayoutSelection selection;
-  selection.add_volume_names(volume_name);
+  selection.add_volume_names(name);
   selection.set_omits_shards(true);
   const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
   if (!layout.ok()) co_return layout.status();
-  const auto volume = std::ranges::find(layout->volumes(), volume_name, &proto::VolumeLayout::name);
-  if (volume != layout->volumes().end()) co_return make_volume_info(*layout, *volume);
+  const auto volume = std::ranges::find(layout->volumes(), name, &proto::VolumeLayout::name);
+  if (volume != layout->volumes().end() &&
+      (unique_id.empty() ||
+       unique_id == make_unique_volume_id(PoolId{layout->pool_id()}, VolumeId{volume->volume_id()})))
+    co_return make_volume_info(*layout, *volume);
   co_return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool_name, volume_name));
 }
 

@@ -161,6 +161,7 @@ class AdminClient {
   // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size.
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
                                             std::string* warning = nullptr);
+  // In the next four methods, `volume_name` may end with "/ID", as an ExportName does.
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
                              std::string* warning = nullptr);
   Task<Status> delete_volume(std::string pool_name, std::string volume_name, bool is_forced = false,
@@ -194,7 +195,7 @@ class AdminClient {
   template <typename Request>
   Task<Result<typename Request::Response>> call_voter(std::string pool_name, Request request);
   Task<Status> set_drain(proto::ServerRef server, bool is_draining);
-  Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
+  Task<Status> send_confirmations(std::vector<proto::ServerRef> servers, bool skips_recovered_disks);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   // Fails with kNotFound also while the directory still lists a pool that is being deleted.
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection);

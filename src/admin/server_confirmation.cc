@@ -14,7 +14,7 @@ Task<Status> AdminClient::confirm_servers(std::vector<std::string> server_names)
     FEDPOOL_CO_RETURN_IF_ERROR(server.status());
     servers.push_back(*std::move(server));
   }
-  co_return co_await send_confirmations(std::move(servers));
+  co_return co_await send_confirmations(std::move(servers), /*skips_recovered_disks=*/false);
 }
 
 Task<Result<size_t>> AdminClient::confirm_running_servers() {
@@ -24,11 +24,11 @@ Task<Result<size_t>> AdminClient::confirm_running_servers() {
   for (const proto::ServerRecord& record : *records) {
     if (membership::is_alive(record)) servers.push_back(record.server());
   }
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await send_confirmations(servers));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await send_confirmations(servers, /*skips_recovered_disks=*/true));
   co_return servers.size();
 }
 
-Task<Status> AdminClient::send_confirmations(std::vector<proto::ServerRef> servers) {
+Task<Status> AdminClient::send_confirmations(std::vector<proto::ServerRef> servers, bool skips_recovered_disks) {
   constexpr size_t kWindowSize = 64;
   Status first_failure;
   std::set<std::string> messages;
@@ -36,6 +36,7 @@ Task<Status> AdminClient::send_confirmations(std::vector<proto::ServerRef> serve
     const proto::ServerRef& server = servers[index];
     proto::ConfirmDiskRequest request;
     request.set_server_id(server.server_id());
+    request.set_skips_recovered_disk(skips_recovered_disks);
     const Status status = (co_await endpoint_.call(server.address(), request, kServerTimeout)).status();
     first_failure.Update(status);
     if (!status.ok()) messages.insert(fmt::format("not '{}': {}", server.name(), get_message(status)));

@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "base/export_name.h"
 #include "base/names.h"
 #include "base/quantity.h"
 
@@ -41,6 +42,12 @@ Result<Value> parse_qualified_name(const Parameter& parameter, const std::string
   if (items.size() != 2) return make_value_error(text, "does not have the form " + parameter.name);
   for (const std::string& item : items) FEDPOOL_RETURN_IF_ERROR(validate_name(item));
   return Value{.text = text, .items = items};
+}
+
+Result<Value> parse_export_name(const std::string& text) {
+  const Result<ExportName> name = ExportName::parse(text);
+  FEDPOOL_RETURN_IF_ERROR(name.status());
+  return Value{.text = text, .items = absl::StrSplit(name->to_string(), absl::MaxSplits('/', 1))};
 }
 
 Result<Value> parse_choice(const Parameter& parameter, const std::string& text) {
@@ -81,6 +88,8 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
       return parse_list(stripped, validate_name);
     case ValueType::kQualifiedName:
       return parse_qualified_name(parameter, stripped);
+    case ValueType::kExportName:
+      return parse_export_name(stripped);
     case ValueType::kHost:
       if (!validate_address(stripped + ":1").ok()) {
         return make_value_error(stripped, "is not a host name, IPV4 or [IPV6]");
@@ -120,6 +129,7 @@ std::string get_value_name(const Parameter& parameter) {
                                                             {ValueType::kName, "NAME"},
                                                             {ValueType::kNameList, "NAME[,...]"},
                                                             {ValueType::kQualifiedName, "POOL/NAME"},
+                                                            {ValueType::kExportName, "POOL/NAME[/ID]"},
                                                             {ValueType::kHost, "HOST"},
                                                             {ValueType::kAddress, "HOST:PORT"},
                                                             {ValueType::kAddressList, "HOST:PORT[,...]"},

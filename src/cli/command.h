@@ -19,6 +19,7 @@ enum class ValueType {
   kName,
   kNameList,
   kQualifiedName,  // "POOL/NAME"
+  kExportName,     // "POOL/NAME" or "POOL/NAME/ID". The second item is all that follows the pool.
   kHost,
   kAddress,
   kAddressList,

@@ -58,6 +58,11 @@ Task<Status> delete_volume(Session session) {
 CommandGroup make_volume_commands() {
   const Parameter name{
       .name = kVolumeArgument, .type = ValueType::kQualifiedName, .help = "Name of the volume", .is_required = true};
+  const Parameter export_name{
+      .name = kVolumeArgument,
+      .type = ValueType::kExportName,
+      .help = "Name of the volume. With /ID, as in its export name, it matches no later volume of that name",
+      .is_required = true};
   const Parameter size{.name = "--size",
                        .type = ValueType::kSize,
                        .help = "Size, rounded up to a multiple of 4 KiB",
@@ -75,7 +80,7 @@ CommandGroup make_volume_commands() {
             .summary = "Grow a volume",
             .details = "An NBD client sees the new size when it reconnects. A volume cannot shrink.",
             .example = "db/disk --size 200GiB",
-            .parameters = {name, size},
+            .parameters = {export_name, size},
             .run = run_in_session<resize_volume>},
            {.name = "list",
             .summary = "List volumes",
@@ -85,13 +90,13 @@ CommandGroup make_volume_commands() {
             .run = run_in_session<list_volumes>},
            {.name = "show",
             .summary = "Show a volume and the gateways on which it is attached",
-            .parameters = {name, make_json_parameter()},
+            .parameters = {export_name, make_json_parameter()},
             .run = run_in_session<show_volume>},
            {.name = "delete",
             .summary = "Delete a volume and its data",
             .details = "This cannot be undone. Refused while a gateway reports it as attached; a client that is "
                        "disconnected does not count.",
-            .parameters = {name, {.name = "--force", .help = "Delete even if it is attached"}},
+            .parameters = {export_name, {.name = "--force", .help = "Delete even if it is attached"}},
             .run = run_in_session<delete_volume>}}};
 }
 

@@ -409,7 +409,7 @@ Task<Result<proto::PoolLayout>> DirectoryClient::fetch_current_layout(std::strin
 }
 
 Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accepts_partial_list) {
-  const auto is_usable = [&](const auto& page) { return accepts_partial_list || !page.is_catching_up(); };
+  const auto is_usable = [](const auto& /*page*/) { return true; };
   std::vector<proto::PoolRef> pools;
   proto::ListDirectoryRequest request;
   bool is_complete = true;
@@ -418,7 +418,8 @@ Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accep
     auto result = co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list);
     auto& page = result.response;
     has_leader = result.is_current;
-    is_complete &= (result.is_current || !accepts_partial_list) && page.ok() && !page->may_lack_pools();
+    is_complete &= (result.is_current || !accepts_partial_list) && page.ok() && !page->may_lack_pools() &&
+                   (result.is_current || !page->is_catching_up());
     if (!page.ok() && accepts_partial_list) break;
     FEDPOOL_CO_RETURN_IF_ERROR(page.status());
     for (proto::PoolRef& pool : *page->mutable_pools()) pools.push_back(std::move(pool));

@@ -53,9 +53,9 @@ class DirectoryClient {
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection = {});
 
   // The next three see every committed change while the directory can elect a leader. Otherwise they use the newest
-  // answer of a voter that has caught up since its start. Sorted by name. With `accepts_partial_list`, any voter's
-  // answer is used, without waiting for an election, and the live servers add the pools that it lacks. They also
-  // add those that have not registered since a loss of the directory.
+  // answer of a voter that has caught up since its start. Sorted by name. The listings also use that of any other
+  // voter, and with `accepts_partial_list` wait for no election and need no voter. The live servers then add the pools
+  // that the answer lacks. They also add those that have not registered since a loss of the directory.
   Task<Result<std::vector<proto::PoolRef>>> list_pools(bool accepts_partial_list = false);
   Task<Result<std::vector<std::string>>> list_pool_names();
   // kNotFound is never stale.

@@ -214,7 +214,8 @@ class StorageServer final : public Server {
         [this](proto::ConfirmDiskRequest request) -> rpc::ResponseTask<proto::ConfirmDiskRequest> {
           if (request.server_id() != ref_.server_id())
             co_return absl::NotFoundError("another disk runs at its address");
-          FEDPOOL_CO_RETURN_IF_ERROR(confirm_disk());
+          if (!(request.skips_recovered_disk() && get_disk_evidence().is_rolled_back() && has_caught_up()))
+            FEDPOOL_CO_RETURN_IF_ERROR(confirm_disk());
           co_return proto::ConfirmDiskRequest::Response();
         });
     publish_offer();
@@ -223,13 +224,20 @@ class StorageServer final : public Server {
     return absl::OkStatus();
   }
 
+  [[nodiscard]] bool are_grants_current() const {
+    return std::ranges::all_of(ledger_->get_grants(), [this](const auto& grant) {
+      return replica_host_->get_status(grant.first).value_or(replication::ReplicaStatus()).is_current;
+    });
+  }
+
+  [[nodiscard]] bool has_caught_up() const {
+    return are_grants_current() &&
+           std::ranges::none_of(group_host_->list_replicas(), &proto::GroupReplicaState::is_recovering);
+  }
+
   // A permanent verdict would prevent the resumption and `server confirm` after every later reboot.
   Task<> erase_rollback_after_catch_up() {
-    const auto is_current = [this](const auto& grant) {
-      return replica_host_->get_status(grant.first).value_or(replication::ReplicaStatus()).is_current;
-    };
-    while (!std::ranges::all_of(ledger_->get_grants(), is_current) ||
-           FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
+    while (!are_grants_current() || FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
       co_await sleep_for(runtime_, kCatchUpPollInterval);
     }
     co_await detector_->erase_recorded_rollback();

@@ -59,9 +59,15 @@ def test_required_volume_id_protects_a_recreated_volume(loopback_fleet: Fleet) -
     short_name = fleet.create_volume("db", "2MiB")
     former_name = fleet.cli.run_json("volume", "show", short_name)["export"]
     fill_range(fleet.connect_volume(former_name, "strict"), 1)
-    fleet.cli.run("volume", "delete", short_name, "--force")
+    fleet.cli.run("volume", "delete", former_name, "--force")
     export_name = fleet.cli.run("volume", "create", short_name, "--size=1MiB").split("Export: ")[1].strip()
-    assert f"Export: {export_name}" in fleet.cli.run("volume", "resize", short_name, "--size=2MiB")
+    assert f"Export: {export_name}" in fleet.cli.run("volume", "resize", short_name, "--size=1536KiB")
+    assert f"Export: {export_name}" in fleet.cli.run("volume", "resize", export_name, "--size=2MiB")
+    for stale_name in (former_name, f"{short_name}/{'0' * 16}-{export_name.rsplit('-')[-1]}", f"{short_name}/other"):
+        for arguments in (["show"], ["resize", "--size=2MiB"], ["delete", "--force"]):
+            result = fleet.cli.run_unchecked("volume", *arguments, stale_name)
+            assert (result.returncode, "does not exist" in result.stderr) == (1, True), result.stderr
+    assert fleet.cli.run_json("volume", "show", export_name)["export"] == export_name
 
     with pytest.raises(nbd.Error, match="no export named"):
         fleet.connect_volume(former_name, "strict")

@@ -105,6 +105,9 @@ def test_old_disk_is_detected_after_each_reboot_until_it_has_caught_up(fleet: Fl
     assert "not as the server last left it" in fleet.cli.run_unchecked("server", "confirm", "r0s0").stderr
     fleet.start_processes("r1s0", "r2s0")
     fleet.wait_for_healthy_pool("db")
+    wait_until(
+        lambda: fleet.cli.run("server", "confirm", "--all"), "a confirmation that the recovered disk does not fail"
+    )
     write_until_recorded(fleet, handle, "r0s0", 3)
     fleet.reboot_hosts("r0s0")
     assert OLD_DISK_MESSAGE not in fleet.read_log("r0s0")

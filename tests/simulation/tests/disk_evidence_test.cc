@@ -55,6 +55,16 @@ TEST_F(DiskEvidence, DetectsACopyThatLacksOneWrite) {
   EXPECT_THAT(confirm_server(), has_error(absl::StatusCode::kFailedPrecondition, "not as the server last left it"));
 }
 
+TEST_F(DiskEvidence, OldDiskThatHasCaughtUpFailsNoConfirmationAndStaysOld) {
+  const DiskImage image = server.get_device().get_image();
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(2)));
+  restart(CrashKind::kKill, image);
+  cluster.advance_time(30s);
+  EXPECT_OK(cluster.run_task(cluster.get_admin().confirm_running_servers()));
+  EXPECT_TRUE(get_evidence().is_rolled_back());
+  EXPECT_FALSE(get_evidence().is_confirmed());
+}
+
 TEST_F(DiskEvidence, LetsARestartedVoterElectWithOneOtherOfThree) {
   cluster.get_server("server-2").crash();
   restart(CrashKind::kKill);

@@ -274,6 +274,39 @@ TEST(StalledStandby, IsNotRemovedBeforeItsManagerHasSynchronizedTheShard) {
   EXPECT_TRUE(is_drained());
 }
 
+// The parameters are how many of the removed voters restart, and the seed.
+class RemovedVotersAtNewAddresses : public testing::TestWithParam<std::tuple<size_t, int>> {};
+
+TEST_P(RemovedVotersAtNewAddresses, ElectAManager) {
+  const auto [restart_count, seed] = GetParam();
+  LoadedCluster cluster(
+      {.seed = static_cast<uint64_t>(seed), .rack_count = 3 + static_cast<size_t>(seed) % 4, .servers_per_rack = 2});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  cluster.advance_time(20s);
+  std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  voters.resize(4 + seed / 4 % 2);
+  ProcessList isolated;
+  for (SimulatedServer* voter : voters) isolated.push_back(&voter->get_process());
+  cluster.get_network().isolate(isolated);
+  remove_servers(cluster, voters);
+  cluster.advance_time(20s);
+  if (seed / 8 % 2) cluster.get_network().heal_all();
+  for (size_t index = 0; index < restart_count; ++index)
+    voters[index]->crash(seed / 16 % 2 ? CrashKind::kKill : CrashKind::kPowerLoss);
+  cluster.advance_time(seed / 32 % 2 ? 90s : 5s);
+  for (size_t index = 0; index < restart_count; ++index) {
+    voters[index]->get_options().listen_address = voters[index]->get_name() + ":7001";
+    voters[index]->start();
+  }
+  cluster.advance_time(20s);
+  cluster.get_network().heal_all();
+  cluster.advance_time(20s);
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 2min));
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, RemovedVotersAtNewAddresses,
+                         testing::Combine(testing::Values(2, 3, 4), testing::Range(0, 64)));
+
 TEST(HalfOfTheVoters, RebuildsTheGroupAlthoughAnUnrelatedServerIsSilent) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});

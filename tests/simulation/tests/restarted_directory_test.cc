@@ -27,6 +27,10 @@ TEST_P(RestartedDirectoryVoter, ReportsAPoolWhoseServersAreDown) {
   ASSERT_OK(status);
   EXPECT_EQ(status->pool_id(), to_number(pool_id));
   EXPECT_EQ(status->state(), proto::POOL_STATE_UNAVAILABLE);
+  const Result<admin::ClusterStatus> cluster_status = cluster.run_task(cluster.get_admin().get_cluster_status());
+  ASSERT_OK(cluster_status);
+  EXPECT_THAT(cluster_status->pools,
+              testing::ElementsAre(testing::Property(&proto::PoolStatus::state, proto::POOL_STATE_UNAVAILABLE)));
   // The voter cannot prove that a pool is absent.
   EXPECT_EQ(cluster.run_task(cluster.get_admin().get_pool("other")).status().code(), absl::StatusCode::kUnavailable);
 }

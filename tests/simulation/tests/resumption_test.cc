@@ -401,6 +401,37 @@ TEST(KnownIssue, ReplicaThatFailsSoonAfterTheStandbyBlocksTwoCopies) {
   EXPECT_EQ(cluster.read_block(pool_id, 0).value(), make_block(1));
 }
 
+// The parameters are the index of the replica, and the number of racks.
+class LoweredCopies : public testing::TestWithParam<std::tuple<int, size_t>> {};
+
+TEST_P(LoweredCopies, StayReadableIfAReplicaFailsAtAnyStep) {
+  for (uint64_t step = 1; step < 6; ++step) {
+    LoadedCluster cluster({.rack_count = std::get<1>(GetParam()), .servers_per_rack = 1});
+    const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+    ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+    cluster.advance_time(20s);
+    const auto get_config = [&] { return cluster.get_pool_layout(pool_id).shards(0); };
+    const proto::ShardConfig config = get_config();
+    TaskScope command;
+    command.spawn([&]() -> Task<> {
+      admin::TargetChange change;
+      change.set_copies(2);
+      (co_await cluster.get_admin().set_pool_target("db", change)).IgnoreError();
+    });
+    if (!cluster.wait_until([&] { return get_config().number() >= config.number() + step; }, 5s, 0s)) break;
+    const proto::ShardConfig last = get_config();
+    std::cout << "XX step=" << step << " racks " << std::get<1>(GetParam()) << " replicas " << last.replicas_size() << " next " << last.next_replicas_size() << " standbys " << last.standbys_size() << " voter " << last.is_standby_voter() << " leaving " << last.is_standby_leaving() << "\n";
+    cluster.get_server(config.replicas(std::get<0>(GetParam())).server().name()).crash(CrashKind::kPowerLoss);
+    cluster.advance_time(100ms);
+    EXPECT_TRUE(cluster.read_block(pool_id, 0).value_or(Block()) == make_block(1))
+        << "step=" << step << " racks " << std::get<1>(GetParam()) << " replicas " << last.replicas_size() << " next "
+        << last.next_replicas_size() << " standbys " << last.standbys_size() << " voter " << last.is_standby_voter()
+        << " leaving " << last.is_standby_leaving();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, LoweredCopies, testing::Combine(testing::Range(0, 3), testing::Values(3, 4, 6)));
+
 TEST(VoterChange, PowerLossAtAnyStepLeavesAnElectableManager) {
   for (Duration delay = 0s; delay < 3ms; delay += 200us) {
     LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});

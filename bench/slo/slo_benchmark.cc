@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "base/quantity.h"
+#include "replication/volume_layout.h"
 #include "runtime/parallel.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "slo/environment.h"
@@ -209,8 +210,8 @@ class ScenarioRun {
 
   void create_pool(const json& pool, int index) {
     const std::string prefix = pool.at("prefix");
-    const size_t volume_count = pool.value("gateway_count", 1);
-    FEDPOOL_CHECK(volume_count >= 1 && volume_count <= cluster_.get_gateways().size(),
+    const size_t volume_count = count_volumes(pool);
+    FEDPOOL_CHECK(volume_count >= 1 && pool.value("gateway_count", 1U) <= cluster_.get_gateways().size(),
                   "gateway_count={} must be from 1 to racks={}", volume_count, cluster_.get_gateways().size());
     const uint64_t volume_bytes = pool.at("capacity_mib").get<uint64_t>() / volume_count * kMiB;
     const PoolOptions options{.name = fmt::format("{}-{}", prefix, index),
@@ -234,8 +235,29 @@ class ScenarioRun {
       SimulatedGateway& gateway = cluster_.get_gateways()[tenants_.size() % cluster_.get_gateways().size()];
       tenants_.emplace_back(gateway, options.name, volume_index, pool, results);
     }
+    if (pool.contains("volume_count")) print_volume_widths(group.pool_ids.back());
     group.promised_iops += static_cast<double>(options.iops);
     group.is_scored = pool.at("load").at("rate_fraction").get<double>() <= 1 && pool.value("is_scored", true);
+  }
+
+  // A gateway has a session for each shard of a volume, and a link to each of its servers.
+  void print_volume_widths(PoolId pool_id) {
+    const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id);
+    std::vector<size_t> shard_counts;
+    std::vector<size_t> server_counts;
+    for (const proto::VolumeLayout& volume : layout.volumes()) {
+      const std::vector<uint32_t> shard_indices = replication::list_volume_shards(volume);
+      std::set<std::string> server_names;
+      for (const uint32_t shard_index : shard_indices) {
+        for (const proto::ShardMember& replica : layout.shards(static_cast<int>(shard_index)).replicas())
+          server_names.insert(replica.server().name());
+      }
+      shard_counts.push_back(shard_indices.size());
+      server_counts.push_back(server_names.size());
+    }
+    fmt::print("pool={} shard_count={} member_count={} shards_by_volume={} servers_by_volume={}\n", layout.name(),
+               layout.shards_size(), cluster_.get_pool_status(pool_id).members_size(), fmt::join(shard_counts, ","),
+               fmt::join(server_counts, ","));
   }
 
   proto::PoolStatus fetch_pool(const std::string& pool_name) {
@@ -472,6 +494,7 @@ class ScenarioRun {
   void print_group(const std::string& prefix, const PoolGroup& group, std::vector<size_t>& missed_counts) {
     TenantResults total;
     size_t missed_count = 0;
+    std::set<size_t> missed_windows;
     double worst_late_fraction = 0;
     for (const TenantResults& results : group.results) {
       std::ranges::copy(results.read_latencies, std::back_inserter(total.read_latencies));
@@ -484,15 +507,16 @@ class ScenarioRun {
         if (window.is_met()) continue;
         ++missed_count;
         ++missed_counts[index];
+        missed_windows.insert(index);
       }
     }
     fmt::print(
         "pools={} missed={} worst_window_late={:.2f}% read_p99_ms={:.1f} write_p99_ms={:.1f} predicted_ms={:.1f} "
-        "max_ms={:.0f} delivered={:.2f}\n",
+        "max_ms={:.0f} delivered={:.2f} missed_windows={}\n",
         prefix, missed_count, 100 * worst_late_fraction, get_quantile_ms(total.read_latencies, 0.99),
         get_quantile_ms(total.write_latencies, 0.99), to_seconds(predict_p99(group)) * 1000,
         std::max(get_quantile_ms(total.read_latencies, 1), get_quantile_ms(total.write_latencies, 1)),
-        total.completed_units / to_seconds(duration_) / group.promised_iops);
+        total.completed_units / to_seconds(duration_) / group.promised_iops, fmt::join(missed_windows, ","));
   }
 
   Options options_;

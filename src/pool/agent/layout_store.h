@@ -30,6 +30,8 @@ class LayoutStore {
   void save_roster_changes(PoolId pool_id, proto::PoolRoster changes, const proto::RosterBase& base);
   void erase_config(PoolId pool_id, uint32_t shard_index);
   void erase_pool(PoolId pool_id);
+  // Keeps space for the pool's first catalog, until save_catalog() or erase_pool().
+  void reserve_catalog(PoolId pool_id, uint64_t byte_count);
   // Makes the changes so far durable without the delay. Fails only if those of `pool_id` do.
   Task<Status> flush(PoolId pool_id);
 

@@ -7,4 +7,5 @@
 - **Cause:** a voter that has not caught up may have an old disk and list a deleted pool, so the lookup discarded its entry
   and searched the fleet. When that search found nothing, no source remained.
 - **Fix:** `AdminClient::find_pool` uses such an entry last. It never concludes from that voter that a pool is absent.
+- **Later:** `pool list` and `cluster status` still failed. They now use that voter's list, and add the pools that running servers hold.
 - **Tests:** `RestartedDirectoryVoter`.

@@ -418,17 +418,13 @@ TEST_P(LoweredCopies, StayReadableIfAReplicaFailsAtAnyStep) {
       change.set_copies(2);
       (co_await cluster.get_admin().set_pool_target("db", change)).IgnoreError();
     });
-    if (!cluster.wait_until([&] { return get_config().number() >= config.number() + step; }, 5s, 0s)) break;
-    const proto::ShardConfig last = get_config();
-    std::cout << "XX step=" << step << " racks " << std::get<1>(GetParam()) << " replicas " << last.replicas_size()
-              << " next " << last.next_replicas_size() << " standbys " << last.standbys_size() << " voter "
-              << last.is_standby_voter() << " leaving " << last.is_standby_leaving() << "\n";
+    if (!cluster.wait_until([&] { return get_config().number() >= config.number() + step; }, 5s, 0s)) {
+      EXPECT_EQ(get_config().replicas_size(), 2);
+      break;
+    }
     cluster.get_server(config.replicas(std::get<0>(GetParam())).server().name()).crash(CrashKind::kPowerLoss);
     cluster.advance_time(100ms);
-    EXPECT_TRUE(cluster.read_block(pool_id, 0).value_or(Block()) == make_block(1))
-        << "step=" << step << " racks " << std::get<1>(GetParam()) << " replicas " << last.replicas_size() << " next "
-        << last.next_replicas_size() << " standbys " << last.standbys_size() << " voter " << last.is_standby_voter()
-        << " leaving " << last.is_standby_leaving();
+    EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(1)) << "step=" << step;
   }
 }
 

@@ -26,6 +26,11 @@ Task<Confirmation> confirm_catalog(ManagerContext& context,
 // As confirm_catalog(), for the release of a deleted pool's grants.
 Task<Confirmation> confirm_pool_deletion(ManagerContext& context);
 
+// Call before a volume is allocated. Succeeds once every majority of every shard has stored the present shard count,
+// and fails with kFailedPrecondition otherwise. A recovery from these members then knows of each shard that may have
+// data.
+Task<Status> confirm_shard_count(ManagerContext& context);
+
 // Call before an unforced deletion. Fails with kFailedPrecondition if a majority of a shard stays silent.
 Task<Status> check_deletion_quorum(ManagerContext& context);
 

@@ -196,6 +196,7 @@ proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& se
   if (get_header().has_registered_position())
     *catalog.mutable_registered_position() = get_header().registered_position();
   add_selected_volumes(catalog, snapshot_.volumes(), selection);
+  catalog.set_shard_count(snapshot_.shards_size());
   catalog.set_next_volume_id(get_header().next_volume_id());
   *catalog.mutable_credentials() = get_header().credentials();
   return catalog;

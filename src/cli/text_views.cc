@@ -196,7 +196,7 @@ std::string format_text(const std::vector<proto::ServerRecord>& servers) {
   std::ranges::sort(records, compare_names,
                     [](const proto::ServerRecord& record) -> const std::string& { return record.server().name(); });
   Table table({"NAME", "RACK", "STATE", "ADDRESS", ">CAPACITY", ">GRANTED", ">USED", ">IOPS", ">GRANTED", ">LATENCY",
-               ">SCRUB", "RELEASE", "PROTOCOL", "HOST"});
+               ">SCRUB", "HOST", "RELEASE", "PROTOCOL"});
   const std::set<std::string> duplicate_names = admin::find_duplicate_names(servers);
   std::string notes;
   for (const proto::ServerRecord& record : records) {
@@ -214,9 +214,8 @@ std::string format_text(const std::vector<proto::ServerRecord>& servers) {
          format_percentage(offer.used_bytes(), offer.advertised_capacity_bytes()),
          format_count(offer.advertised_iops()), format_percentage(offer.granted_iops(), offer.advertised_iops()),
          format_microseconds(offer.latency_us()), format_percentage(offer.scrub_percent(), 100),
-         has_version ? offer.release() : "-",
-         has_version ? rpc::format_protocol_range(offer.min_protocol_version(), offer.max_protocol_version()) : "-",
-         offer.host().empty() ? "-" : offer.host()});
+         offer.host().empty() ? "-" : offer.host(), has_version ? offer.release() : "-",
+         has_version ? rpc::format_protocol_range(offer.min_protocol_version(), offer.max_protocol_version()) : "-"});
   }
   return table.format_rows() + (notes.empty() ? "" : "\n" + notes);
 }

@@ -53,10 +53,7 @@ Duration PeerProber::get_wait_duration() const {
 }
 
 void PeerProber::update_proof() {
-  const std::optional<DeliveryProgress> progress = stream_.get_delivery_progress();
-  if (!progress) return;
-  if (stream_.is_peer_closed()) close_time_ = std::min(close_time_, scheduler_.get_time());
-  apply_progress(*progress);
+  if (const std::optional<DeliveryProgress> progress = stream_.get_delivery_progress()) apply_progress(*progress);
 }
 
 void PeerProber::take_sample(const DeliveryProgress& progress) {
@@ -64,10 +61,7 @@ void PeerProber::take_sample(const DeliveryProgress& progress) {
 }
 
 bool PeerProber::apply_progress(const DeliveryProgress& progress) {
-  if (progress.is_reset && !std::exchange(is_reset_, true)) {
-    close_time_ = std::min(close_time_, scheduler_.get_time());
-    changed_.notify_all();
-  }
+  if (progress.is_reset && !std::exchange(is_reset_, true)) changed_.notify_all();
   if (progress.acknowledged_bytes > sample_.sent_bytes) {
     proven_fence_count_ = sample_.fence_count;
     proven_time_ = sample_.time;

@@ -28,11 +28,9 @@ class PeerProber {
   [[nodiscard]] Duration get_wait_duration() const;
   // Takes proof from the acknowledgments of other output, and detects a reset.
   void update_proof();
-  [[nodiscard]] bool was_open_after(TimePoint time) const { return proven_time_ > time; }
-  // Whether the connection is reset, and its end was first detected at most `duration` after the last proof.
-  [[nodiscard]] bool was_reset_within(Duration duration) const {
-    return is_reset_ && close_time_ < proven_time_ + duration;
-  }
+  // Returns the latest time at which the socket is known to have been open.
+  [[nodiscard]] TimePoint get_proven_time() const { return proven_time_; }
+  [[nodiscard]] bool is_reset() const { return is_reset_; }
 
  private:
   // The acknowledgment of any byte after the first `sent_bytes` proves that the socket was open at `time`.
@@ -58,7 +56,6 @@ class PeerProber {
   uint64_t required_fence_number_ = 0;
   uint64_t proven_fence_count_ = UINT64_MAX;
   TimePoint proven_time_;
-  TimePoint close_time_ = TimePoint::max();
   bool is_reset_ = false;
   size_t waiter_count_ = 0;
   TimePoint wait_start_time_;

@@ -36,6 +36,12 @@ bool is_write(const Request& request) {
   return request.command == kCommandWrite || request.command == kCommandTrim || request.command == kCommandWriteZeroes;
 }
 
+TimePoint get_grace_end_time(TimePoint open_time, TimePoint completion_time) {
+  if (FEDPOOL_PLANTED_BUG("nbd.no_grace_period")) return TimePoint::min();
+  if (FEDPOOL_PLANTED_BUG("nbd.endless_grace_period")) return TimePoint::max();
+  return std::max(open_time, completion_time) + kDisconnectGracePeriod;
+}
+
 // `input` starts with `payload_bytes` of a write, followed by requests.
 bool contains_disconnect_request(ByteQueue input, uint64_t payload_bytes) {
   while (input.size() >= payload_bytes + sizeof(Request)) {
@@ -84,19 +90,16 @@ bool Transmission::is_disconnected() const {
   return !is_within_grace_period() && channel_.is_peer_closed() && !FEDPOOL_PLANTED_BUG("nbd.ignore_close");
 }
 
-TimePoint Transmission::get_grace_end_time() const {
-  if (FEDPOOL_PLANTED_BUG("nbd.no_grace_period")) return TimePoint::min();
-  if (FEDPOOL_PLANTED_BUG("nbd.endless_grace_period")) return TimePoint::max();
-  return std::max(last_open_time_, last_completion_time_) + kDisconnectGracePeriod;
-}
-
 bool Transmission::is_within_grace_period() const {
-  return has_disconnect_request_ && scheduler_.get_time() < get_grace_end_time();
+  return has_disconnect_request_ && scheduler_.get_time() < get_grace_end_time(last_open_time_, last_completion_time_);
 }
 
-void Transmission::inherit_progress(const Transmission& earlier) {
-  if (scheduler_.get_time() >= get_grace_end_time()) return;
-  last_completion_time_ = std::max(last_completion_time_, earlier.last_completion_time_);
+void Transmission::extend_grace_periods(TimePoint time) {
+  const TimePoint now = scheduler_.get_time();
+  if (now >= get_grace_end_time(last_open_time_, last_completion_time_)) return;
+  last_completion_time_ = std::max(last_completion_time_, time);
+  if (now >= get_grace_end_time(prober_.get_proven_time(), proven_completion_time_)) return;
+  proven_completion_time_ = std::max(proven_completion_time_, time);
 }
 
 // A client that has closed only its sending side after DISC may take any time to receive the replies to its reads.
@@ -115,11 +118,12 @@ Task<> Transmission::wait_for_final_input() const {
   while (state_ == State::kReading && !has_disconnect_request_) co_await sleep_for(scheduler_, kMaxOpenCheckAge);
 }
 
-// A DISC that was delayed in the network starts no grace period, nor does one that a later connection's read overtook.
+// A delay of the close in the network does not prolong the grace period. A later connection's read ends it.
 bool Transmission::is_confirmed(uint64_t fence_number) const {
   return prober_.has_proof(fence_number) ||
-         (prober_.was_reset_within(kDisconnectGracePeriod) && is_within_grace_period() &&
-          (prober_.was_open_after(later_read_time_) || FEDPOOL_PLANTED_BUG("nbd.ignore_later_read")));
+         (prober_.is_reset() && is_within_grace_period() &&
+          scheduler_.get_time() < get_grace_end_time(prober_.get_proven_time(), proven_completion_time_) &&
+          (prober_.get_proven_time() > later_read_time_ || FEDPOOL_PLANTED_BUG("nbd.ignore_later_read")));
 }
 
 Task<Status> Transmission::wait_for_confirmation(uint64_t fence_number, uint64_t fence_count,
@@ -223,7 +227,7 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
   progress_time_ = scheduler_.get_time();
   if (&running_requests_.front() == &running) head_change_time_ = progress_time_;
   running.unlink();
-  if (is_within_grace_period()) last_completion_time_ = progress_time_;
+  if (has_disconnect_request_) extend_grace_periods(progress_time_);
   add_request_bytes(request, -static_cast<int64_t>(byte_count));
   if (is_waiting_for_completion_) channel_.get_progress_condition().notify_all();
 }

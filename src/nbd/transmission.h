@@ -29,7 +29,7 @@ class Transmission final : private client::RequestOrigin {
   // Reports that such a connection starts to read. The writes of this one must not take effect after those reads.
   void handle_later_read() { later_read_time_ = scheduler_.get_time(); }
   // Extends the grace period by the progress of `earlier`, for whose requests this connection waits.
-  void inherit_progress(const Transmission& earlier);
+  void inherit_progress(const Transmission& earlier) { extend_grace_periods(earlier.last_completion_time_); }
 
  private:
   enum class State { kReading, kFinishing, kAborted };
@@ -44,8 +44,9 @@ class Transmission final : private client::RequestOrigin {
     return has_later_connection_ && !prober_.has_proof(conflict_number) &&
            !FEDPOOL_PLANTED_BUG("nbd.ignore_later_write");
   }
-  [[nodiscard]] TimePoint get_grace_end_time() const;
   [[nodiscard]] bool is_within_grace_period() const;
+  // Records that a request of this connection, or of one that it waits for, has completed at `time` after DISC.
+  void extend_grace_periods(TimePoint time);
   [[nodiscard]] bool must_cancel_requests() const;
   void poll_peer();
   [[nodiscard]] bool check_peer_closed();
@@ -84,6 +85,8 @@ class Transmission final : private client::RequestOrigin {
   mutable std::optional<TimePoint> read_resume_time_;
   TimePoint last_open_time_;                           // When the peer was last seen not to have closed.
   TimePoint last_completion_time_ = TimePoint::min();  // Of a request after DISC. Extends the grace period.
+  // The same for the grace period of unconfirmed writes. That starts at the last proof, because a close may be late.
+  TimePoint proven_completion_time_ = TimePoint::min();
   TimePoint progress_time_ = TimePoint::min();  // When a request last completed, or started on an idle connection.
   struct RunningRequest : ListHook {};
   IntrusiveList<RunningRequest> running_requests_;  // Oldest first.

@@ -22,11 +22,11 @@ struct ClosedConnectionTest : ServerFixture {
     return client;
   }
 
-  // Returns with a write of offset=0 that starts in 5 s, and whose client has closed its socket behind a partition.
-  void abandon_write_in_partition(bool sends_disconnect) {
+  // Returns with a write of offset=0 that starts later, and whose client has closed its socket behind a partition.
+  void abandon_write_in_partition(bool sends_disconnect, Duration write_delay = 5s) {
     TestClient& client = attach_tls_client();
     ASSERT_EQ(client.run_request(kCommandWrite, 1, 1), kSuccess);
-    volume.write_latency = 5s;
+    volume.write_latency = write_delay;
     client.send_request(kCommandWrite, 0, 1);
     if (sends_disconnect) client.send_request(kCommandDisconnect, 0, 0);
     simulation.advance_time(10ms);
@@ -62,6 +62,13 @@ TEST_F(ClosedConnectionTest, DelayedCloseAfterDisconnectRequestStartsNoGracePeri
   abandon_write_in_partition(true);
   ++volume.fence_count;
   heal_after(30s);
+  EXPECT_EQ(volume.content[0], 0);
+}
+
+TEST_F(ClosedConnectionTest, DelayedCloseAfterDisconnectRequestDoesNotProlongTheGracePeriod) {
+  abandon_write_in_partition(true, /*write_delay=*/13s);
+  ++volume.fence_count;
+  heal_after(7s);
   EXPECT_EQ(volume.content[0], 0);
 }
 

@@ -137,6 +137,14 @@ Task<ServerIds> poll_members(ManagerContext& context, bool awaits_catalog,
   }
 }
 
+// Returns the servers that have not answered, and form a majority of a shard.
+Task<ServerNames> poll_majorities(ManagerContext& context, bool awaits_catalog) {
+  const auto is_sufficient = [&](const ServerIds& answered_ids) {
+    return check_majorities(context, answered_ids).ok();
+  };
+  co_return find_missing_majorities(context, co_await poll_members(context, awaits_catalog, is_sufficient));
+}
+
 }  // namespace
 
 Task<Confirmation> confirm_catalog(ManagerContext& context, RackRequirement requirement) {
@@ -174,12 +182,16 @@ Task<Confirmation> confirm_pool_deletion(ManagerContext& context) {
   }
 }
 
+Task<Status> confirm_shard_count(ManagerContext& context) {
+  const ServerNames names = co_await poll_majorities(context, /*awaits_catalog=*/true);
+  if (names.empty()) co_return absl::OkStatus();
+  co_return absl::FailedPreconditionError(fmt::format(
+      "a majority of a shard of pool {} does not answer, and may not know of its other shards; restart {} or, {}",
+      context.state.get_header().name(), format_name_list(names, kMaxListedNameCount), kRecoveryRemedy));
+}
+
 Task<Status> check_deletion_quorum(ManagerContext& context) {
-  const auto is_sufficient = [&](const ServerIds& answered_ids) {
-    return check_majorities(context, answered_ids).ok();
-  };
-  const ServerIds answered_ids = co_await poll_members(context, /*awaits_catalog=*/false, is_sufficient);
-  const ServerNames names = find_missing_majorities(context, answered_ids);
+  const ServerNames names = co_await poll_majorities(context, /*awaits_catalog=*/false);
   if (names.empty()) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(
       fmt::format("a majority of a shard of pool {} does not answer, and could serve the deleted data; delete with "

@@ -97,6 +97,20 @@ TimePoint find_expiry_time(const ConnectionRecord& closed, const std::deque<Conn
   return expiry_time;
 }
 
+// Returns the rollbacks that the assumptions A1 and A3 of docs/guarantees.md cover, by the time from which a read may
+// show them. For a destruction, that is the next confirmed recovery of the pool.
+std::multimap<TimePoint, const Rollback*> list_exempt_rollbacks(const RunContext& context, PoolId pool_id) {
+  std::multimap<TimePoint, const Rollback*> rollbacks;
+  const auto recovery_times = context.recovery_times.find(pool_id);
+  for (const Rollback& rollback : context.rollbacks) {
+    if (rollback.is_undetectable()) rollbacks.emplace(rollback.time, &rollback);
+    if (!rollback.is_destruction || recovery_times == context.recovery_times.end()) continue;
+    const auto time = recovery_times->second.lower_bound(rollback.time);
+    if (time != recovery_times->second.end()) rollbacks.emplace(*time, &rollback);
+  }
+  return rollbacks;
+}
+
 }  // namespace
 
 CheckedVolume::CheckedVolume(RunContext& context, PoolId pool_id, const std::string& volume_name)
@@ -161,10 +175,10 @@ void CheckedVolume::check_history() {
   if (check_connection_order(history_, list_connection_histories()).ok()) return;
   if (context_.scenario.overlap == FaultOverlap::kAny) {
     history_ = split_at_blocks(history_);
-    for (const Rollback& rollback : context_.rollbacks) {
-      check_reads_until(rollback.time);
-      forget_rolled_back_reads(rollback);
-      if (rollback.is_undetectable()) reopen_failed_writes(rollback);
+    for (const auto& [time, rollback] : list_exempt_rollbacks(context_, pool_id_)) {
+      check_reads_until(time);
+      forget_rolled_back_reads(*rollback);
+      if (rollback->is_undetectable()) reopen_failed_writes(*rollback);
     }
   }
   check_reads_until(TimePoint::max());
@@ -305,18 +319,18 @@ uint64_t CheckedVolume::get_length(const HistoryOperation& operation) const {
          context_.codec.get_offset(operation.first_sector);
 }
 
-// A write that was read but not yet acknowledged may vanish when every disk that holds it is destroyed, or one is
-// rolled back across a reboot without a host record that stays current. These are the assumptions A3 and A1 of
-// docs/guarantees.md. Requires operations of one block each.
+// A write that was read may vanish if it is never acknowledged and a recovery gives up every disk that holds it, or if,
+// before its acknowledgment, one is rolled back across a reboot without a host record that stays current. These are the
+// assumptions A3 and A1 of docs/guarantees.md. Requires operations of one block each.
 void CheckedVolume::forget_rolled_back_reads(const Rollback& rollback) {
-  if (!rollback.is_destruction && !rollback.is_undetectable()) return;
   const auto is_destroyed = [&](const auto& holder) {
     return context_.removed_server_names.contains(std::string(holder.first));
   };
   const std::string& server_name = rollback.server->get_name();
   const int64_t time = to_history_time(rollback.time);
   for (const HistoryOperation& write : history_) {
-    if (write.kind == Kind::kRead || (write.kind == Kind::kWrite && write.end_time < time)) continue;
+    if (write.kind == Kind::kRead || (write.kind == Kind::kWrite && (rollback.is_destruction || write.end_time < time)))
+      continue;
     const Holders holders = find_holders(write, write.first_sector, rollback.time);
     if (!holders.has_version_above_quorum(server_name)) continue;
     if (rollback.is_destruction && !std::ranges::all_of(holders.version_by_server, is_destroyed)) continue;

@@ -213,6 +213,9 @@ class Planner {
     for (const proto::ServerRef& server : state.silent_servers()) {
       if (!is_lost(get_server_id(server))) awaited_names_.insert(server.name());
     }
+    // The lost commits may have created a volume on shards of which no answering server has a config.
+    may_have_unnamed_holders_ |=
+        may_lack_commits_ && std::cmp_less(state.layout().shards_size(), state.layout().shard_count());
     if (recovery.group().action() == GroupRecovery::UNREGISTER)
       may_have_unnamed_holders_ |= !state.is_deleted() || pool.entry.members().empty();
     if (may_have_unnamed_holders_ && !FEDPOOL_PLANTED_BUG("recovery.ignore_unnamed_holders"))

@@ -66,6 +66,70 @@ TEST(LostConfig, ShardThatNoSurvivorKnowsIsPlacedAnewOnlyUnderAPlan) {
   EXPECT_EQ(cluster.read_block(pool_id, block_index, 1).value_or(Block()), make_block(0));
 }
 
+// A pool has one full shard, on `survivor_`. It grows, and a second volume needs only the new shards.
+class VolumeOnNewShards : public testing::Test {
+ protected:
+  Status grow_pool() {
+    cluster_.advance_time(30s);
+    Status status = set_target(cluster_, {.capacity_bytes = 256 * kMiB, .copy_count = 1});
+    cluster_.advance_time(30s);
+    return status;
+  }
+
+  Status create_volume(const std::string& name) {
+    return cluster_.run_task(cluster_.get_admin().create_volume("db", name, 64 * kKiB)).status();
+  }
+
+  LoadedCluster cluster_{{.rack_count = 8, .servers_per_rack = 3}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
+  SimulatedServer& survivor_ = cluster_.get_server(cluster_.get_pool_status(pool_id_).members(0));
+};
+
+TEST_F(VolumeOnNewShards, IsRefusedUntilTheEarlierShardsKnowOfTheGrowth) {
+  survivor_.crash();
+  ASSERT_THAT(grow_pool(), has_error(absl::StatusCode::kUnavailable, "not confirmed"));
+  EXPECT_THAT(create_volume("second"), has_error(absl::StatusCode::kFailedPrecondition, survivor_.get_name()));
+  EXPECT_EQ(cluster_.get_pool_layout(pool_id_).volumes_size(), 1);
+  survivor_.start();
+  cluster_.advance_time(10s);
+  EXPECT_OK(create_volume("second"));
+}
+
+TEST_F(VolumeOnNewShards, BlocksTheRecoveryWhileAPossibleHolderIsSilent) {
+  // As a voter, it would know the configs of all shards.
+  survivor_.crash();
+  grow_pool().IgnoreError();
+  survivor_.start();
+  cluster_.advance_time(10s);
+  ASSERT_EQ(survivor_.find_group(consensus::GroupId{to_number(pool_id_)}), nullptr);
+  ASSERT_OK(create_volume("deleted"));
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", "deleted", /*is_forced=*/true)));
+  cluster_.advance_time(10s);
+  survivor_.crash();
+  ASSERT_THAT(create_volume("second"), has_error(absl::StatusCode::kUnavailable, "not confirmed"));
+  std::vector<std::string> lost_names;
+  SimulatedServer* unnamed = nullptr;
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (!server.is_serving()) continue;
+    if (server.find_group(consensus::GroupId{to_number(pool_id_)}) == nullptr &&
+        server.get_instance()->get_ledger().get_grants().empty()) {
+      unnamed = &server;
+      continue;
+    }
+    lost_names.push_back(server.get_name());
+    server.crash();
+  }
+  // The lost servers may have moved a shard of the volume to it.
+  unnamed->crash();
+  survivor_.start();
+  cluster_.advance_time(30s);
+  cluster_.refresh_join_addresses();
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_servers(lost_names)));
+  const proto::RecoveryPlan plan = cluster_.plan_recovery().value();
+  EXPECT_THAT(plan.pools(), testing::IsEmpty());
+  EXPECT_THAT(plan.blocked(), testing::Contains(testing::Property(&proto::BlockedRecovery::pool_name, "db")));
+}
+
 TEST(LostConfig, SurvivorsOfAPartitionDoNotServeEarlierData) {
   LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});

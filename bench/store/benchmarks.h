@@ -16,6 +16,8 @@ struct IoUnitsOptions {
   double compressible_share = 0;
   // The relative frequencies of requests of 1, 2, 3, ... blocks.
   std::vector<double> size_weights{1};
+  uint64_t alignment_blocks = 1;
+  bool starts_aged = false;
   double request_rate = 300;
   uint64_t request_count = 600'000;
   double device_iops = 1000;

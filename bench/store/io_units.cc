@@ -32,8 +32,9 @@ class IoUnitsBenchmark {
   }
 
   void run() {
-    reopen_store();
-    options_.starts_fragmented ? prefill_randomly() : prefill_sequentially();
+    reopen_store(/*uses_write_back=*/!options_.starts_fragmented);
+    options_.starts_fragmented || options_.starts_aged ? prefill_randomly() : prefill_sequentially();
+    if (options_.starts_fragmented) reopen_store();
     for (int phase = 0; phase < kPhaseCount; ++phase) run_phase(phase == 1 ? options_.backfill_fraction : 0);
     measure_scan();
     if (options_.idle_seconds > 0) {
@@ -48,10 +49,11 @@ class IoUnitsBenchmark {
   }
 
  private:
-  void reopen_store() {
+  void reopen_store(bool uses_write_back = true) {
     store_.reset();
     StoreOptions options = options_.store;
     options.profile = profile_;
+    options.uses_write_back &= uses_write_back;
     if (options_.shaper_p99_ms > 0) options.pacing = shaper::make_store_pacing(*shaper_);
     options.pacing.acquire_permit = [this, acquire_permit = options.pacing.acquire_permit](
                                         uint64_t byte_count, BackgroundPriority priority) {
@@ -74,9 +76,15 @@ class IoUnitsBenchmark {
 
   void prefill_randomly() {
     std::vector<uint64_t> order = blocks_by_rank_;
-    for (int pass = 0; pass < 2; ++pass) {
+    for (int pass = 0; pass < (options_.starts_aged ? 1 : 2); ++pass) {
       std::ranges::shuffle(order, random_);
       for (const uint64_t block_index : order) write_blocks({block_index, block_index + 1});
+    }
+    for (uint64_t written_count = 0; options_.starts_aged && written_count < order.size();) {
+      const uint64_t block_count = uint64_t{1} << random_.draw_below(5);
+      const uint64_t begin = random_.draw_below(order.size() - block_count);
+      write_blocks({begin, begin + block_count});
+      written_count += block_count;
     }
   }
 
@@ -111,10 +119,11 @@ class IoUnitsBenchmark {
     }
     fmt::print(
         "units_per_write={:.3f} of_which_paced={:.3f} units_per_read={:.3f} write_p50_ms={:.2f} write_p99_ms={:.2f} "
-        "read_p99_ms={:.2f}\n",
+        "write_max_ms={:.0f} read_p99_ms={:.2f}\n",
         (memory_.io_units - memory_.read_units) / write_latencies_.size(), paced_units_ / write_latencies_.size(),
         memory_.read_units / read_latencies_.size(), get_percentile_ms(write_latencies_, 50),
-        get_percentile_ms(write_latencies_, 99), get_percentile_ms(read_latencies_, 99));
+        get_percentile_ms(write_latencies_, 99), get_percentile_ms(write_latencies_, 100),
+        get_percentile_ms(read_latencies_, 99));
   }
 
   Task<shaper::Permit> acquire_permit(shaper::IoClass io_class, BlockRange blocks, bool is_write) {
@@ -132,7 +141,8 @@ class IoUnitsBenchmark {
 
   Task<> run_request() {
     const uint64_t block_count = draw_size_(random_) + 1;
-    const uint64_t begin = std::min(blocks_by_rank_[draw_rank_(random_)], blocks_by_rank_.size() - block_count);
+    const uint64_t begin = std::min(blocks_by_rank_[draw_rank_(random_)], blocks_by_rank_.size() - block_count) /
+                           options_.alignment_blocks * options_.alignment_blocks;
     const BlockRange blocks{begin, begin + block_count};
     const TimePoint start_time = simulation_.get_time();
     const bool is_read = random_.draw_bool(options_.read_fraction);

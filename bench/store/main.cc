@@ -22,8 +22,10 @@ int main(int argc, char** argv) {
   units->add_option("--request-count", options.request_count);
   units->add_option("--device-iops", options.device_iops)->check(CLI::PositiveNumber);
   units->add_option("--device-latency-us", options.device_latency_us);
+  units->add_option("--alignment-blocks", options.alignment_blocks)->check(CLI::PositiveNumber);
+  units->add_flag("--aged", options.starts_aged,
+                  "Start with random first writes of 4 KiB, and overwrites of up to 64 KiB");
   units->add_option("--inline-tails", options.store.uses_inline_tails);
-  units->add_option("--separate-cold-data", options.store.separates_cold_data);
   units->add_option("--write-back", options.store.uses_write_back);
   units->add_option("--defragment", options.store.defragments);
   units->add_option("--batch-interval-us", options.batch_interval_us, "Submit writes only at multiples of this time");

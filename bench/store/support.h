@@ -16,7 +16,7 @@ inline void check_status(const Status& status) { FEDPOOL_CHECK(status.ok(), "{}"
 
 inline double get_percentile_ms(std::vector<Duration>& samples, size_t percent) {
   std::ranges::sort(samples);
-  return samples.empty() ? 0 : to_seconds(samples[samples.size() * percent / 100]) * 1e3;
+  return samples.empty() ? 0 : to_seconds(samples[(samples.size() - 1) * percent / 100]) * 1e3;
 }
 
 // Returns the incompressible block of WriteFactory.

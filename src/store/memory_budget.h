@@ -7,7 +7,7 @@ namespace fedpool::store {
 // The division of StoreOptions::memory_limit_bytes.
 struct MemoryBudget {
   uint64_t write_back_bytes;
-  uint64_t write_age_bytes;
+  uint64_t reservation_bytes;
   uint64_t index_bytes;
   // The part of index_bytes above which recent changes are flushed to pages. More of them save page writes, but
   // lengthen checkpoints and restarts.

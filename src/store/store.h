@@ -31,11 +31,8 @@ struct StoreOptions {
   // If false, the journal tail is always a request of its own, which doubles the I/O units of a single small write but
   // leaves recovery no areas to scan. For comparisons only; see journal/store-layout.md.
   bool uses_inline_tails = true;
-  // If false, all data competes for adjacent free blocks, which costs skewed small writes about 40% more I/O units on
-  // a nearly full device. For comparisons only; see journal/store-layout.md.
-  bool separates_cold_data = true;
-  // If false, overwrites always stay where they were redirected, which saves up to 64 MiB of memory but costs mixed
-  // request sizes more I/O units on a nearly full device. See journal/store-layout.md.
+  // If false, no write uses the log, which saves up to 64 MiB of memory but leaves the cost of a nearly full device
+  // without a bound. For comparisons only; see journal/store-cells.md.
   bool uses_write_back = true;
   // If false, a fragmented device stays so. For comparisons only; see journal/store-layout.md.
   bool defragments = true;

@@ -3,22 +3,15 @@
 namespace fedpool::store {
 namespace {
 
-// Blocks that were written only once are evicted first while they exceed this fraction of the cache.
-constexpr size_t kWrittenOnceDivisor = 8;
-// Five adjacent blocks cost 1.25 I/O units in one request, and 2 in two.
-constexpr size_t kMaxWriteBackBlocks = 7;
 // Bounds the time of one call. It frees enough blocks for the largest commit.
 constexpr size_t kMaxDroppedEntries = 4 * kMaxTransferBlocks;
 
-// Returns the addresses of the data that `write` has replaced.
-auto list_replaced_addresses(const WriteRecord& write) {
-  absl::InlinedVector<BlockAddress, WriteBackCache::kMaxWriteBlocks> addresses;
-  for (const StoredExtent& extent : write.previous) {
-    if (!write.replaces(extent.version)) continue;
-    for (uint64_t address = extent.address; address < extent.get_run().get_end(); ++address)
-      addresses.push_back(address);
-  }
-  return addresses;
+// Returns what `block_index` held before `write`.
+StoredExtent find_previous_block(const WriteRecord& write, uint64_t block_index) {
+  const BlockRange block{block_index, block_index + 1};
+  const auto* extent =
+      std::ranges::find_if(write.previous, [&](const StoredExtent& other) { return other.blocks.overlaps(block); });
+  return extent == write.previous.end() ? StoredExtent{block} : extent->clip_to(block);
 }
 
 }  // namespace
@@ -31,14 +24,19 @@ void WriteBackCache::set_state(Entry& entry, State state) {
   ++counts_[state];
 }
 
+void WriteBackCache::release_home(Entry& entry, std::vector<BlockRun>& freed_runs) {
+  if (entry.owns_home()) freed_runs.push_back({entry.home, 1});
+  if (entry.state == kAwaitingHome) entries_by_awaited_home_.erase(entry.home);
+  entry.home = kNoAddress;
+}
+
 void WriteBackCache::erase_entry(Entry& entry) {
   --counts_[entry.state];
-  entries_by_future_home_.erase(entry.future_home);
   entries_.erase(Key(entry.key));
 }
 
 void WriteBackCache::drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs) {
-  if (entry.home != kNoAddress) freed_runs.push_back({entry.home, 1});
+  release_home(entry, freed_runs);
   erase_entry(entry);
 }
 
@@ -58,44 +56,87 @@ WriteBackCache::Entry* WriteBackCache::find_neighbor(const Entry& entry, int ste
   const auto position = entries_.find({entry.key.first, entry.key.second + step});
   if (position == entries_.end()) return nullptr;
   Entry& neighbor = position->second;
-  const bool is_compatible = neighbor.state == entry.state || (neighbor.is_idle() && entry.is_idle());
-  return is_compatible && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor : nullptr;
+  return neighbor.state == entry.state && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor
+                                                                                                     : nullptr;
 }
 
-void WriteBackCache::add_write(const WriteRecord& write, const Buffer& data, bool reserves_home) {
-  const auto replaced = list_replaced_addresses(write);
-  if (replaced.size() != write.blocks.size()) return;
-  for (size_t offset = 0; offset < replaced.size(); ++offset) {
-    const auto [position, is_new] = entries_.try_emplace({write.object_id, write.blocks.begin + offset});
-    Entry& entry = position->second;
-    entry.key = position->first;
-    entry.is_rewritten = !is_new;
-    if (reserves_home && entry.home == kNoAddress && entry.future_home == kNoAddress &&
-        entries_by_future_home_.emplace(replaced[offset], &entry).second) {
-      entry.future_home = replaced[offset];
+void WriteBackCache::assign_home(Entry& entry, BlockAddress vacant_home, const StoredExtent& previous,
+                                 std::vector<BlockRun>& freed_runs) {
+  const bool has_home = entry.home != kNoAddress && entry.version == previous.version && vacant_home == kNoAddress;
+  if (entry.has_write_in_flight()) {
+    if (vacant_home != kNoAddress) freed_runs.push_back({vacant_home, 1});
+    return set_state(entry, kWritingBackOldData);
+  }
+  if (has_home) return set_state(entry, entry.state == kAwaitingHome ? kAwaitingHome : kIdle);
+  release_home(entry, freed_runs);
+  if (vacant_home != kNoAddress) {
+    entry.home = vacant_home;
+    entry.reserving_commit_number = 0;
+    set_state(entry, kIdle);
+  } else if (previous.has_data() && entries_by_awaited_home_.emplace(previous.address, &entry).second) {
+    entry.home = previous.address;
+    set_state(entry, kAwaitingHome);
+  } else {
+    set_state(entry, kClean);
+  }
+}
+
+void WriteBackCache::add_write(const Change& change, bool caches_all, std::vector<BlockRun>& freed_runs) {
+  if (change.logged_blocks.empty() && !caches_all && entries_.empty()) return;
+  const auto& write = std::get<WriteRecord>(change.record);
+  std::span<const LoggedBlock> logged_blocks = change.logged_blocks;
+  for (uint64_t offset = 0; offset < write.blocks.size(); ++offset) {
+    const Key key{write.object_id, write.blocks.begin + offset};
+    const bool is_logged = !logged_blocks.empty() && logged_blocks.front().block_index == key.second;
+    const BlockAddress vacant_home =
+        is_logged ? std::exchange(logged_blocks, logged_blocks.subspan(1)).front().home : kNoAddress;
+    if (!is_logged && !caches_all && !entries_.contains(key)) continue;
+    const StoredExtent previous = find_previous_block(write, key.second);
+    if (!write.replaces(previous.version)) {
+      if (vacant_home != kNoAddress) freed_runs.push_back({vacant_home, 1});
+      continue;
     }
-    if (entry.home == kNoAddress) {
-      set_state(entry, kClean);
-    } else if (entry.has_write_in_flight()) {
-      set_state(entry, kWritingBackOldData);
+    Entry& entry = entries_[key];
+    entry.key = key;
+    // A stray still returns to the home that it has, but a whole cell has moved.
+    const bool is_cell_moved = write.blocks.size() >= kCellBlocks;
+    if (is_logged || entry.has_write_in_flight() || (entry.home != kNoAddress && !is_cell_moved)) {
+      assign_home(entry, vacant_home, previous, freed_runs);
     } else {
-      set_state(entry, kRewritten);
+      release_home(entry, freed_runs);
+      set_state(entry, kClean);
     }
     entry.version = write.version;
     entry.checksum = write.checksums[offset];
-    std::copy_n(data.data() + to_byte_count(offset), kBlockBytes, entry.data.begin());
+    std::copy_n(change.data.data() + to_byte_count(offset), kBlockBytes, entry.data.begin());
+  }
+}
+
+void WriteBackCache::replace_awaited_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run) {
+  absl::InlinedVector<Entry*, kCellBlocks> group;
+  const auto [object_id, begin] = queues_[kAwaitingHome].front().key;
+  for (Entry& entry : queues_[kAwaitingHome]) {
+    if (group.size() == kCellBlocks || entry.key != Key{object_id, begin + group.size()}) break;
+    group.push_back(&entry);
+  }
+  const std::optional<BlockRun> run = allocate_run(group.size());
+  if (run) group.resize(run->block_count);
+  for (uint64_t offset = 0; Entry * entry : group) {
+    entries_by_awaited_home_.erase(entry->home);
+    entry->home = run ? run->address + offset++ : kNoAddress;
+    entry->reserving_commit_number = 0;
+    set_state(*entry, run ? kIdle : kClean);
   }
 }
 
 void WriteBackCache::reserve_homes(uint64_t commit_number, std::vector<BlockRun>& freed_runs) {
-  if (entries_by_future_home_.empty()) return;
+  if (entries_by_awaited_home_.empty()) return;
   for (size_t index = 0; index < freed_runs.size(); ++index) {
-    const auto position = entries_by_future_home_.lower_bound(freed_runs[index].address);
-    if (position == entries_by_future_home_.end() || position->first >= freed_runs[index].get_end()) continue;
-    Entry& entry = *entries_by_future_home_.extract(position).mapped();
-    entry.home = std::exchange(entry.future_home, kNoAddress);
+    const auto position = entries_by_awaited_home_.lower_bound(freed_runs[index].address);
+    if (position == entries_by_awaited_home_.end() || position->first >= freed_runs[index].get_end()) continue;
+    Entry& entry = *entries_by_awaited_home_.extract(position).mapped();
     entry.reserving_commit_number = commit_number;
-    set_state(entry, entry.is_rewritten ? kRewritten : kWrittenOnce);
+    set_state(entry, kIdle);
     BlockRun suffix = freed_runs[index];
     freed_runs[index] = suffix.remove_prefix(entry.home - suffix.address);
     suffix.remove_prefix(1);
@@ -122,9 +163,11 @@ void WriteBackCache::move_block(const Block& block, BlockAddress home, std::vect
   set_state(entry, kMoving);
 }
 
-std::optional<BlockAddress> WriteBackCache::find_home(ObjectId object_id, uint64_t block_index) const {
+std::optional<BlockAddress> WriteBackCache::find_home(ObjectId object_id, uint64_t block_index, Version version) const {
+  if (entries_.size() == counts_[kClean]) return std::nullopt;
   const auto position = entries_.find({object_id, block_index});
-  if (position == entries_.end() || position->second.home == kNoAddress) return std::nullopt;
+  if (position == entries_.end() || position->second.home == kNoAddress || position->second.version != version)
+    return std::nullopt;
   return position->second.home;
 }
 
@@ -138,29 +181,27 @@ bool WriteBackCache::drop_clean_entries(size_t max_blocks) {
 
 WriteBackCache::Entry* WriteBackCache::find_victim(Eviction eviction) {
   if (eviction.includes_moves && counts_[kMoving] > 0) return &queues_[kMoving].front();
-  if (get_idle_block_count() <= eviction.max_blocks) return nullptr;
-  if (counts_[kWrittenOnce] > eviction.max_blocks / kWrittenOnceDivisor) return &queues_[kWrittenOnce].front();
-  return &queues_[kRewritten].front();
+  return get_idle_block_count() > eviction.max_blocks ? &queues_[kIdle].front() : nullptr;
 }
 
 bool WriteBackCache::prepare_write_back(Eviction eviction, uint64_t reusable_number,
                                         std::vector<BlockRun>& freed_runs) {
   while (Entry* entry = find_victim(eviction)) {
-    if (entry->home != kNoAddress && is_current(*entry)) return entry->reserving_commit_number <= reusable_number;
+    if (is_current(*entry)) return entry->reserving_commit_number <= reusable_number;
     drop_entry(*entry, freed_runs);
   }
   return false;
 }
 
-WriteBackCache::WriteBack WriteBackCache::start_write_back(Eviction eviction, uint64_t reusable_number) {
+WriteBackCache::WriteBack WriteBackCache::start_write_back(Eviction eviction, uint64_t reusable_number,
+                                                           size_t max_blocks) {
   const auto is_ready = [&](const Entry* entry) {
     return entry != nullptr && entry->reserving_commit_number <= reusable_number;
   };
   Entry* entry = find_victim(eviction);
-  absl::InlinedVector<Entry*, kMaxWriteBackBlocks> group{entry};
-  while (group.size() < kMaxWriteBackBlocks && is_ready(entry = find_neighbor(*group.back(), 1)))
-    group.push_back(entry);
-  while (group.size() < kMaxWriteBackBlocks && is_ready(entry = find_neighbor(*group.front(), -1))) {
+  absl::InlinedVector<Entry*, kCellBlocks> group{entry};
+  while (group.size() < max_blocks && is_ready(entry = find_neighbor(*group.back(), 1))) group.push_back(entry);
+  while (group.size() < max_blocks && is_ready(entry = find_neighbor(*group.front(), -1))) {
     group.insert(group.begin(), entry);
   }
   const auto [object_id, begin] = group.front()->key;
@@ -177,7 +218,7 @@ WriteBackCache::WriteBack WriteBackCache::start_write_back(Eviction eviction, ui
 void WriteBackCache::finish_write_back(const WriteBack& write_back) {
   for (uint64_t block_index = write_back.blocks.begin; block_index < write_back.blocks.end; ++block_index) {
     Entry& entry = entries_.at({write_back.object_id, block_index});
-    set_state(entry, entry.state == kWritingBack ? kAtHome : kRewritten);
+    set_state(entry, entry.state == kWritingBack ? kAtHome : kIdle);
   }
 }
 
@@ -186,8 +227,8 @@ void WriteBackCache::take_relocations(absl::FunctionRef<bool(WriteRecord&)> comm
     Entry& first = queues_[kAtHome].front();
     const auto [object_id, begin] = first.key;
     WriteRecord record{.object_id = object_id, .version = first.version, .is_repair = true};
-    absl::InlinedVector<Entry*, kMaxWriteBlocks> group;
-    for (Entry* entry = &first; entry != nullptr && entry->version == first.version && group.size() < kMaxWriteBlocks;
+    absl::InlinedVector<Entry*, kCellBlocks> group;
+    for (Entry* entry = &first; entry != nullptr && entry->version == first.version && group.size() < kCellBlocks;
          entry = find_neighbor(*entry, 1)) {
       group.push_back(entry);
       record.checksums.push_back(entry->checksum);
@@ -197,13 +238,13 @@ void WriteBackCache::take_relocations(absl::FunctionRef<bool(WriteRecord&)> comm
     const bool is_committed = is_current(first) && commit_record(record);
     for (Entry* entry : group) {
       if (is_committed) entry->home = kNoAddress;
-      set_state(*entry, is_committed ? kClean : kWrittenOnce);
+      set_state(*entry, is_committed ? kClean : kIdle);
     }
   }
 }
 
 void WriteBackCache::drop_entries(std::vector<BlockRun>& freed_runs) {
-  for (size_t entry_count = 0; const State state : {kWrittenOnce, kRewritten, kMoving, kAtHome}) {
+  for (size_t entry_count = 0; const State state : {kIdle, kMoving, kAtHome}) {
     while (counts_[state] > 0 && entry_count++ < kMaxDroppedEntries) drop_entry(queues_[state].front(), freed_runs);
   }
 }

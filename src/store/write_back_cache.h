@@ -6,20 +6,19 @@
 #include "base/intrusive_list.h"
 #include "store/device_io.h"
 #include "store/index/block_index.h"
+#include "store/io_cost.h"
+#include "store/journal/change.h"
 
 namespace fedpool::store {
 
-// Keeps the data and the free space of a nearly full device contiguous. Performs no I/O.
+// Holds the data of the blocks in the log until they have returned to their homes. Performs no I/O.
 //
-// A small overwrite is committed to free blocks like any other. The cache then keeps a copy of its data, and reserves
-// the blocks that it replaced: its home. Further overwrites and reads hit the cache. On eviction the data is written to
-// its home, and a relocation record frees the other blocks. The cache holds nothing that is not durable, so dropping an
-// entry only costs contiguity. An entry without a home is clean: it serves reads, and remembers how often its block is
-// written.
+// A write to the log is an ordinary commit. The cache then keeps a copy of its data, and reserves its home: a vacant
+// block of its cell, or the block that it replaced, once that is freed. Further overwrites and reads hit the cache. The
+// least recently written data is written to its home, and a relocation record frees its blocks in the log. The cache
+// holds nothing that is not durable, so dropping an entry only costs contiguity. A clean entry only serves reads.
 class WriteBackCache {
  public:
-  static constexpr uint64_t kMaxWriteBlocks = 4;
-
   struct WriteBack {
     ObjectId object_id;
     BlockRange blocks;
@@ -42,11 +41,14 @@ class WriteBackCache {
 
   explicit WriteBackCache(const BlockIndex& index) : index_(index) {}
 
-  // Caches `write`, which has just been applied, if it replaced data. If `reserves_home`, the replaced blocks become
-  // its home once they are freed.
-  void add_write(const WriteRecord& write, const Buffer& data, bool reserves_home);
-  // Removes such homes from `freed_runs`, the blocks that the commit with `commit_number` has freed.
+  // Caches the logged blocks of `change`, which has just been applied, and the others if `caches_all`. Appends the
+  // homes that are not used to `freed_runs`.
+  void add_write(const Change& change, bool caches_all, std::vector<BlockRun>& freed_runs);
+  // Removes the awaited homes from `freed_runs`, the blocks that the commit with `commit_number` has freed.
   void reserve_homes(uint64_t commit_number, std::vector<BlockRun>& freed_runs);
+  // Gives the oldest adjacent entries that await their homes other ones, because the replaced blocks are retained.
+  // `allocate_run` takes a maximum length.
+  void replace_awaited_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run);
 
   // Makes the allocated, reusable block at `home` the home of `block`, unless `block` has changed or is being written
   // back. Appends the home that is not used to `freed_runs`.
@@ -56,7 +58,7 @@ class WriteBackCache {
   // to `freed_runs`. Returns whether that write can start: its home was reserved up to commit `reusable_number`.
   bool prepare_write_back(Eviction eviction, uint64_t reusable_number, std::vector<BlockRun>& freed_runs);
   // Call directly after prepare_write_back() has returned true for the same arguments.
-  WriteBack start_write_back(Eviction eviction, uint64_t reusable_number);
+  WriteBack start_write_back(Eviction eviction, uint64_t reusable_number, size_t max_blocks);
   void finish_write_back(const WriteBack& write_back);
   // Offers a relocation record for the finished write-backs. If `commit_record` returns true, the record owns the home,
   // and must be applied before any other change of its blocks. Otherwise the blocks stay cached.
@@ -69,19 +71,21 @@ class WriteBackCache {
   // Calls `visitor` in order with the block index and the current data of each cached block in `blocks`.
   void visit_blocks(ObjectId object_id, BlockRange blocks, absl::FunctionRef<void(uint64_t, ByteSpan)> visitor) const;
   [[nodiscard]] size_t get_block_count() const { return entries_.size(); }
-  [[nodiscard]] std::optional<BlockAddress> find_home(ObjectId object_id, uint64_t block_index) const;
-  [[nodiscard]] size_t get_home_count() const { return entries_.size() - counts_[kClean]; }
+  // Returns the reserved or awaited home of the block, if the cache has it at `version`.
+  [[nodiscard]] std::optional<BlockAddress> find_home(ObjectId object_id, uint64_t block_index, Version version) const;
+  [[nodiscard]] size_t get_home_count() const { return entries_.size() - counts_[kClean] - counts_[kAwaitingHome]; }
+  [[nodiscard]] size_t get_awaiting_count() const { return counts_[kAwaitingHome]; }
   [[nodiscard]] size_t get_waiting_move_count() const { return counts_[kMoving]; }
   // Returns the number of blocks whose write-back has not started.
-  [[nodiscard]] size_t get_idle_block_count() const { return counts_[kWrittenOnce] + counts_[kRewritten]; }
+  [[nodiscard]] size_t get_idle_block_count() const { return counts_[kIdle]; }
   [[nodiscard]] size_t get_relocation_count() const { return counts_[kAtHome]; }
 
  private:
   using Key = std::pair<ObjectId, uint64_t>;
 
   enum State : uint8_t {
-    kWrittenOnce,
-    kRewritten,
+    kAwaitingHome,
+    kIdle,
     kMoving,
     kWritingBack,
     kWritingBackOldData,
@@ -93,15 +97,13 @@ class WriteBackCache {
   struct Entry : ListHook {
     Key key;
     State state = kStateCount;
-    bool is_rewritten = false;
     BlockAddress home = kNoAddress;
-    BlockAddress future_home = kNoAddress;  // Only in a clean entry.
     uint64_t reserving_commit_number = 0;
     Version version;
     uint32_t checksum = 0;
     std::array<uint8_t, kBlockBytes> data;
 
-    [[nodiscard]] bool is_idle() const { return state == kWrittenOnce || state == kRewritten; }
+    [[nodiscard]] bool owns_home() const { return state != kAwaitingHome && home != kNoAddress; }
     [[nodiscard]] bool has_write_in_flight() const { return state == kWritingBack || state == kWritingBackOldData; }
   };
 
@@ -109,7 +111,11 @@ class WriteBackCache {
   void set_state(Entry& entry, State state);
   // Returns nullptr if the eviction is complete.
   Entry* find_victim(Eviction eviction);
+  void release_home(Entry& entry, std::vector<BlockRun>& freed_runs);
   void erase_entry(Entry& entry);
+  // Sets the home of `entry`, whose block had `previous` and is now in the log.
+  void assign_home(Entry& entry, BlockAddress vacant_home, const StoredExtent& previous,
+                   std::vector<BlockRun>& freed_runs);
   void drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs);
   // Other changes than cached writes do not update the cache, so each use of an entry checks this. It is also false if
   // the index page of the block is not in memory.
@@ -117,7 +123,7 @@ class WriteBackCache {
     return is_current(entry.key, entry.version, entry.checksum);
   }
   [[nodiscard]] bool is_current(Key key, Version version, uint32_t checksum) const;
-  // Returns the current entry whose block index and home are both `step` away, if both are idle or in the same state.
+  // Returns the current entry whose block index and home are both `step` away, if both are in the same state.
   Entry* find_neighbor(const Entry& entry, int step);
 
   const BlockIndex& index_;
@@ -125,7 +131,7 @@ class WriteBackCache {
   std::array<size_t, kStateCount> counts_{};
   // Never iterated, because its order differs between runs.
   absl::node_hash_map<Key, Entry> entries_;
-  absl::btree_map<BlockAddress, Entry*> entries_by_future_home_;
+  absl::btree_map<BlockAddress, Entry*> entries_by_awaited_home_;
 };
 
 }  // namespace fedpool::store

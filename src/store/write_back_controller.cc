@@ -7,20 +7,21 @@ namespace fedpool::store {
 namespace {
 
 constexpr double kMinFillFraction = 0.55;
-// Below this, redirection alone needs less device time, so write-back uses only idle time.
+// Below this, strays need less device time, so write-back uses only idle time.
 constexpr double kMinUrgentFillFraction = 0.7;
+// Small strays are cached while this share of them has several blocks, because reading them needs a request for each.
 constexpr double kMinMultiBlockShare = 0.05;
-constexpr double kMinLogShare = 0.3;
 constexpr double kShareSmoothing = 1.0 / 256;
-// Each cached block occupies two device blocks, and the remaining free ones must form runs.
-constexpr double kLogBlocksPerCachedBlock = 2;
+// However small the log is, so many blocks may await the release of the versions that they have replaced.
+constexpr size_t kMinAwaitingBlocks = 512;
 constexpr uint64_t kDeviceBlocksPerCachedBlock = 16;
 // One more write-back runs concurrently for this many blocks above the target.
 constexpr size_t kExcessBlocksPerWriteBack = 16;
-constexpr size_t kMaxExcessBlocks = 1024;
+constexpr size_t kMaxExcessBlocks = 512;
 // Paced write-backs keep this part of the cache free for bursts.
 constexpr size_t kHeadroomDivisor = 3;
-constexpr size_t kDefragmentationDivisor = 8;
+// Up to this size, one request costs fewer I/O units than two.
+constexpr size_t kMinGroupBlocks = 7;
 constexpr size_t kMaxWaitingMoves = 32;
 // The cache is emptied once no write has entered it for one to two of these periods.
 constexpr Duration kIdlePeriod = 1s;
@@ -28,15 +29,14 @@ constexpr Duration kIdlePeriod = 1s;
 }  // namespace
 
 WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, const Geometry& geometry,
-                                         const BlockIndex& index, const BlockAllocator& allocator,
-                                         BlockReclaimer& reclaimer, const StoreOptions& options,
-                                         std::function<void(const Status&)> handle_result)
+                                         const BlockIndex& index, BlockAllocator& allocator, BlockReclaimer& reclaimer,
+                                         const StoreOptions& options, std::function<void(const Status&)> handle_result)
     : device_(device),
       geometry_(geometry),
       index_(index),
       allocator_(allocator),
       reclaimer_(reclaimer),
-      pacing_(options.pacing),
+      options_(options),
       memory_blocks_(
           std::min(geometry.data.block_count / kDeviceBlocksPerCachedBlock,
                    compute_memory_budget(geometry, options.memory_limit_bytes).write_back_bytes / kBlockBytes)),
@@ -44,31 +44,20 @@ WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, c
       cache_(index),
       idle_timer_(scheduler, [this] { check_idleness(); }) {}
 
-bool WriteBackController::is_workload_suitable() const {
-  return index_.get_data_block_count() >= kMinFillFraction * geometry_.capacity_blocks &&
-         multi_block_share_ >= kMinMultiBlockShare;
+bool WriteBackController::does_log_overwrites() const {
+  return options_.uses_write_back && index_.get_data_block_count() + index_.get_retained_block_count() >=
+                                         kMinFillFraction * geometry_.capacity_blocks;
 }
 
-uint64_t WriteBackController::count_free_blocks() const {
-  return geometry_.data.block_count - index_.get_data_block_count();
+bool WriteBackController::may_log(bool is_overwrite) const {
+  if (!options_.uses_write_back || (is_overwrite && !does_log_overwrites())) return false;
+  return cache_.get_home_count() < get_limit_blocks() ||
+         index_.get_data_block_count() >= kMinUrgentFillFraction * geometry_.capacity_blocks;
 }
 
-double WriteBackController::compute_contiguous_share() const {
-  // Each cached block may divide a free run.
-  const double run_count = static_cast<double>(allocator_.get_free_run_count()) - cache_.get_home_count();
-  return 1 - run_count / static_cast<double>(count_free_blocks() + 1);
-}
-
-uint64_t WriteBackController::count_log_blocks() const {
-  return allocator_.count_adjacent_blocks() + cache_.get_home_count();
-}
-
-bool WriteBackController::is_write_back_useful() const {
-  return is_workload_suitable() && count_log_blocks() >= kMinLogShare * count_free_blocks();
-}
-
+// The log thus takes at most about half of the cells that it could have.
 size_t WriteBackController::get_limit_blocks() const {
-  return std::min(memory_blocks_, static_cast<size_t>(count_log_blocks() / kLogBlocksPerCachedBlock));
+  return std::min(memory_blocks_, std::max(allocator_.count_cell_blocks(), kCellBlocks));
 }
 
 bool WriteBackController::can_move_blocks() const { return cache_.get_waiting_move_count() < kMaxWaitingMoves; }
@@ -81,19 +70,18 @@ void WriteBackController::move_blocks(std::span<const WriteBackCache::Block> blo
 }
 
 bool WriteBackController::is_backlogged() const {
-  return cache_.get_home_count() >= get_limit_blocks() + std::min(kMaxExcessBlocks / 2, get_limit_blocks() / 8) &&
+  return cache_.get_home_count() >= get_limit_blocks() + std::min(kMaxExcessBlocks, get_limit_blocks() / 8) &&
          (urgent_count_ > 0 || reclaimer_.is_delayed_by_reads());
 }
 
-void WriteBackController::handle_write(const WriteRecord& write, const Buffer& data) {
-  if (write.blocks.size() > WriteBackCache::kMaxWriteBlocks) return;
-  multi_block_share_ += kShareSmoothing * ((write.blocks.size() > 1 ? 1 : 0) - multi_block_share_);
-  if (multi_block_share_ < kMinMultiBlockShare || cache_.get_home_count() >= get_limit_blocks() + kMaxExcessBlocks) {
-    return;
-  }
-  const bool may_add_home = cache_.get_home_count() < get_limit_blocks() ||
-                            index_.get_data_block_count() >= kMinUrgentFillFraction * geometry_.capacity_blocks;
-  cache_.add_write(write, data, may_add_home && is_write_back_useful());
+void WriteBackController::handle_write(const Change& change, std::vector<BlockRun>& freed_runs) {
+  const bool is_small = options_.uses_write_back && change.data.size() <= kIoUnitBytes;
+  if (is_small)
+    multi_block_share_ += kShareSmoothing * ((change.data.size() > kBlockBytes ? 1 : 0) - multi_block_share_);
+  const bool caches_all =
+      is_small && multi_block_share_ >= kMinMultiBlockShare && !std::get<WriteRecord>(change.record).previous.empty();
+  cache_.add_write(change, caches_all, freed_runs);
+  if (change.logged_blocks.empty() && !caches_all) return;
   has_recent_write_ = true;
   is_draining_ = false;
   if (!idle_timer_.is_pending()) idle_timer_.start_after(kIdlePeriod);
@@ -105,7 +93,7 @@ void WriteBackController::check_idleness() {
 }
 
 WriteBackCache::Eviction WriteBackController::get_paced_eviction() const {
-  const size_t limit_blocks = get_limit_blocks() / (is_defragmenting_ ? kDefragmentationDivisor : 1);
+  const size_t limit_blocks = get_limit_blocks();
   const size_t max_blocks = limit_blocks - limit_blocks / kHeadroomDivisor + paced_count_ * kExcessBlocksPerWriteBack;
   return {.max_blocks = is_draining_ && paced_count_ == 0 ? 0 : max_blocks, .includes_moves = true};
 }
@@ -123,6 +111,10 @@ bool WriteBackController::prepare_write_back(WriteBackCache::Eviction eviction) 
 
 void WriteBackController::start_write_backs() {
   if (!cache_.drop_clean_entries(is_draining_ ? 0 : memory_blocks_)) idle_timer_.start_after(kIdlePeriod);
+  while (cache_.get_awaiting_count() > std::max(get_limit_blocks() / 2, kMinAwaitingBlocks)) {
+    FEDPOOL_COVER("store.retained_home_replaced");
+    cache_.replace_awaited_homes(std::bind_front(&BlockAllocator::allocate_stray_run, &allocator_));
+  }
   if (cache_.get_home_count() == 0) return;
   for (auto eviction = get_urgent_eviction(); prepare_write_back(eviction); eviction = get_urgent_eviction()) {
     tasks_.spawn(run_write_back(eviction, urgent_count_, nullptr));
@@ -134,8 +126,7 @@ void WriteBackController::start_write_backs() {
 Task<> WriteBackController::run_paced_write_backs() {
   is_awaiting_permit_ = true;
   while (prepare_write_back(get_paced_eviction())) {
-    BackgroundPermit permit =
-        co_await pacing_.acquire_permit(to_byte_count(WriteBackCache::kMaxWriteBlocks), BackgroundPriority::kRequired);
+    BackgroundPermit permit = co_await options_.pacing.acquire_permit(kIoUnitBytes, BackgroundPriority::kRequired);
     if (const auto eviction = get_paced_eviction(); prepare_write_back(eviction)) {
       tasks_.spawn(run_write_back(eviction, paced_count_, std::move(permit)));
     }
@@ -146,7 +137,10 @@ Task<> WriteBackController::run_paced_write_backs() {
 Task<> WriteBackController::run_write_back(WriteBackCache::Eviction eviction, size_t& in_flight_count,
                                            BackgroundPermit /*permit*/) {
   FEDPOOL_COVER("store.write_back");
-  WriteBackCache::WriteBack write_back = cache_.start_write_back(eviction, reclaimer_.get_reusable_number());
+  const size_t max_blocks =
+      std::clamp<size_t>(options_.pacing.get_max_request_bytes() / kBlockBytes, kMinGroupBlocks, kCellBlocks);
+  WriteBackCache::WriteBack write_back =
+      cache_.start_write_back(eviction, reclaimer_.get_reusable_number(), max_blocks);
   ++in_flight_count;
   const Status status = co_await write_durably(device_, write_back.write.address, std::move(write_back.write.data));
   --in_flight_count;

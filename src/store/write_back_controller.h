@@ -8,44 +8,35 @@
 
 namespace fedpool::store {
 
-// Decides which writes enter a WriteBackCache and how large it is, and runs its write-backs.
+// Decides which writes may use the log and how many blocks it holds, and runs the write-backs of a WriteBackCache.
+// These wait for a permit until the log is almost full.
 //
-// Write-back costs a second device write unless a block is soon overwritten again. It pays only if redirection would
-// exhaust the adjacent free blocks, some writes span several blocks, and the free space is not yet fragmented.
-// Otherwise the cache only serves reads, which would need one request for each redirected block.
-//
-// Write-backs wait for a permit until the cache is almost full.
+// A write-back is a second device write. A half-empty device has enough holes for strays at a lower cost, so its
+// overwrites do not use the log.
 class WriteBackController {
  public:
   // `handle_result` runs after each write-back, with the status of its device write, and when a move is ready.
   WriteBackController(Scheduler& scheduler, Device& device, const Geometry& geometry, const BlockIndex& index,
-                      const BlockAllocator& allocator, BlockReclaimer& reclaimer, const StoreOptions& options,
+                      BlockAllocator& allocator, BlockReclaimer& reclaimer, const StoreOptions& options,
                       std::function<void(const Status&)> handle_result);
 
+  // Whether a write may use the log now.
+  [[nodiscard]] bool may_log(bool is_overwrite) const;
+  [[nodiscard]] bool does_log_overwrites() const;
   // Call after applying a write with data; see WriteBackCache::add_write.
-  void handle_write(const WriteRecord& write, const Buffer& data);
+  void handle_write(const Change& change, std::vector<BlockRun>& freed_runs);
   void start_write_backs();
 
   // Moves `blocks` to the allocated blocks from `address` on; see WriteBackCache::move_block.
   void move_blocks(std::span<const WriteBackCache::Block> blocks, BlockAddress address);
   [[nodiscard]] bool can_move_blocks() const;
-  // Shrinks the cache, whose blocks divide the long free runs that defragmentation needs.
-  void set_defragmenting(bool is_defragmenting) { is_defragmenting_ = is_defragmenting; }
-  [[nodiscard]] bool is_defragmenting() const { return is_defragmenting_; }
-  // Whether write-back pays, provided that the free space is contiguous.
-  [[nodiscard]] bool is_workload_suitable() const;
-  // Estimates the share of the free blocks that would follow another free block if the cache were empty.
-  [[nodiscard]] double compute_contiguous_share() const;
 
+  [[nodiscard]] const WriteBackCache& get_cache() const { return cache_; }
   WriteBackCache& get_cache() { return cache_; }
-  // Whether new commits must wait. Letting them bypass the cache would fragment the device permanently.
+  // Whether new commits must wait. Letting them bypass the log would fragment the device.
   [[nodiscard]] bool is_backlogged() const;
 
  private:
-  [[nodiscard]] bool is_write_back_useful() const;
-  [[nodiscard]] uint64_t count_free_blocks() const;
-  // Returns the size of the free runs in which overwrites stay until their write-back, used parts included.
-  [[nodiscard]] uint64_t count_log_blocks() const;
   // Returns the number of homes above which write-backs start without a permit.
   [[nodiscard]] size_t get_limit_blocks() const;
   // Both select the entries for one more write-back.
@@ -61,9 +52,9 @@ class WriteBackController {
   Device& device_;
   const Geometry& geometry_;
   const BlockIndex& index_;
-  const BlockAllocator& allocator_;
+  BlockAllocator& allocator_;
   BlockReclaimer& reclaimer_;
-  const BackgroundPacing& pacing_;
+  const StoreOptions& options_;
   const size_t memory_blocks_;
   std::function<void(const Status&)> handle_result_;
   WriteBackCache cache_;
@@ -73,7 +64,6 @@ class WriteBackController {
   size_t paced_count_ = 0;
   size_t urgent_count_ = 0;
   bool is_awaiting_permit_ = false;
-  bool is_defragmenting_ = false;
   bool has_recent_write_ = false;
   bool is_draining_ = true;
   Timer idle_timer_;

@@ -1,165 +1,178 @@
 #include "store/allocator/block_allocator.h"
 
-#include <numeric>
-
-#include "base/test_hooks.h"
 #include "store/memory_budget.h"
 
 namespace fedpool::store {
 namespace {
 
-// No data is cold while at least one in this many free blocks follows another free block.
-constexpr uint64_t kAdjacencyDivisor = 5;
-// Below this adjacent share, many commits find no run for an inline tail.
-constexpr double kScarceAdjacentShare = 0.3;
-// A larger write is never scattered on purpose.
-constexpr uint64_t kMaxColdBlocks = 4;
-// Overwrites need these, so new data takes them only after the isolated free blocks.
-constexpr uint64_t kReservedAdjacentBlocks = 2048;
+// The log keeps this part of the device, within kMaxLogBlocks and half of the free space.
+constexpr uint64_t kLogDivisor = 64;
+constexpr uint64_t kMaxLogBlocks = 32768;
+// With this share of the device free, strays may take cells however few are left.
+constexpr double kAmpleFreeShare = 0.45;
+constexpr uint64_t kReservationMemoryBytes = 64;
+// When strays find no run for their tail, reservations yield about as many as one renewal needs.
+constexpr int kYieldedReservations = 8;
 
-// Single blocks become cold first, because scattering a larger write also makes its reads more expensive.
-bool is_cold(uint64_t block_count, uint64_t age, uint64_t cold_age) {
-  return block_count <= kMaxColdBlocks && (block_count == 1 ? age : age * 7 / 10) > cold_age;
-}
-
-// Assigns `runs` in order to the writes that have none.
-void distribute_runs(RunList runs, std::span<WriteRecord* const> writes) {
-  auto* run = runs.begin();
-  for (WriteRecord* write : writes) {
-    for (uint64_t remaining = write->runs.empty() ? write->blocks.size() : 0; remaining > 0;) {
-      write->runs.push_back(run->remove_prefix(remaining));
-      if (run->block_count == 0) ++run;
-      remaining -= write->runs.back().block_count;
-    }
+void append_run(BlockRun run, RunList& runs) {
+  if (!runs.empty() && runs.back().get_end() == run.address) {
+    runs.back().block_count += run.block_count;
+  } else {
+    runs.push_back(run);
   }
 }
 
 }  // namespace
 
-BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockBitmap& used_blocks, const StoreOptions& options)
+BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockIndex& index, const StoreOptions& options)
     : geometry_(geometry),
+      index_(index),
       options_(options),
-      free_space_(geometry.data, used_blocks),
-      page_space_(geometry.index_pages, used_blocks),
+      max_reservation_count_(compute_memory_budget(geometry, options.memory_limit_bytes).reservation_bytes /
+                             kReservationMemoryBytes),
+      free_space_(geometry.data, index.get_used_blocks()),
+      page_space_(geometry.index_pages, index.get_used_blocks()),
       tail_areas_(geometry, free_space_) {}
 
 bool BlockAllocator::prepare_blocks(uint64_t block_count) {
-  if (free_space_.get_free_block_count() < block_count) free_space_.withhold_zone({});
-  tail_areas_.shrink_areas(block_count);
-  return free_space_.get_free_block_count() >= block_count;
+  const auto is_sufficient = [&] { return free_space_.get_free_block_count() >= block_count; };
+  if (!is_sufficient()) free_space_.withhold_zone({});
+  tail_areas_.shrink_areas(is_sufficient);
+  while (!is_sufficient() && !reservations_.empty()) sweep_reservation(/*is_forced=*/true);
+  return is_sufficient();
 }
 
-BlockAddress BlockAllocator::allocate_commit(std::span<WriteRecord* const> writes, bool are_overwrites_temporary) {
-  const uint64_t cold_age = WriteAges::kMaxAge * kAdjacencyDivisor * compute_adjacent_share();
-  // Ages are tracked from well before they are needed.
-  if (!ages_ && options_.separates_cold_data && cold_age < 4 * WriteAges::kMaxAge) {
-    ages_.emplace(compute_memory_budget(geometry_, options_.memory_limit_bytes).write_age_bytes);
-  }
-
-  AgeList previous_ages;
-  uint64_t hot_block_count = 0;
-  for (WriteRecord* write : writes) {
-    if (ages_ && is_cold(write->blocks.size(), append_previous_ages(*write, previous_ages), cold_age)) {
-      write->runs = allocate_cold_runs(write->blocks.size());
-    } else if (are_overwrites_temporary && count_new_blocks(*write) > 0) {
-      write->runs = allocate_new_data_runs(write->blocks.size());
-    } else {
-      hot_block_count += write->blocks.size();
-    }
-  }
-  RunList hot_runs;
-  BlockAddress tail_address = allocate_hot_runs(hot_block_count, hot_runs);
-  distribute_runs(std::move(hot_runs), writes);
-  const BlockAddress data_end = writes.back()->runs.back().get_end();
-  if (tail_address == kNoAddress && tail_areas_.try_pin_tail(data_end)) tail_address = data_end;
-  if (ages_) record_ages(writes, previous_ages);
-  needs_new_areas_ = tail_address == kNoAddress && hot_block_count > 0 && has_free_run(2);
-  return tail_address;
+uint64_t BlockAllocator::count_cell_blocks() const {
+  return free_space_.get_cell_block_count() + tail_areas_.get_block_count(BlockUse::kLog) +
+         tail_areas_.get_block_count(BlockUse::kCell);
 }
 
-void BlockAllocator::renew_tail_areas(bool uses_longest_runs) {
-  if (options_.uses_inline_tails) tail_areas_.renew_areas(uses_longest_runs);
+bool BlockAllocator::has_spare_cell() const {
+  const uint64_t free_blocks = count_cell_blocks() + free_space_.get_hole_count();
+  return count_cell_blocks() >=
+         kCellBlocks + std::min({geometry_.data.block_count / kLogDivisor, kMaxLogBlocks, free_blocks / 2});
 }
 
-bool BlockAllocator::should_pack_block() const {
-  return !needs_new_areas_ && compute_adjacent_share() < kScarceAdjacentShare;
+bool BlockAllocator::may_strays_take_cells() const {
+  return has_spare_cell() && (count_cell_blocks() > free_space_.get_hole_count() ||
+                              free_space_.get_free_block_count() >= kAmpleFreeShare * geometry_.data.block_count);
 }
 
-bool BlockAllocator::try_move_to_tail_area(BlockAddress& address) {
-  const std::optional<BlockAddress> destination = tail_areas_.allocate_single_block();
-  if (!destination) return false;
-  if (ages_) ages_->copy_age(address, *destination);
-  free_space_.mark_free({std::exchange(address, *destination), 1});
+bool BlockAllocator::reserve_cell(CellId cell_id) {
+  if (!has_spare_cell()) return false;
+  tail_areas_.shrink_areas([&] { return free_space_.get_cell_block_count() >= kCellBlocks; });
+  const std::optional<BlockRun> run = free_space_.find_shortest_run(SpaceKind::kCells, kCellBlocks);
+  if (!run) return false;
+  const BlockAddress base = free_space_.take_prefix(*run, kCellBlocks).address;
+  release_reservation(cell_id);
+  if (reservations_.size() >= max_reservation_count_) sweep_reservation(/*is_forced=*/true);
+  reservations_[cell_id] = {base, std::bitset<kCellBlocks>().set()};
   return true;
 }
 
-uint64_t BlockAllocator::count_adjacent_blocks() const {
-  return free_space_.get_adjacent_block_count() + tail_areas_.get_block_count() - tail_areas_.get_area_count();
+void BlockAllocator::release_reservation(CellId cell_id) {
+  const auto node = reservations_.extract(cell_id);
+  for (uint64_t offset = 0; node && offset < kCellBlocks; ++offset) {
+    if (node.mapped().is_vacant[offset]) free_space_.mark_free({node.mapped().base + offset, 1});
+  }
 }
 
-double BlockAllocator::compute_adjacent_share() const {
-  return static_cast<double>(count_adjacent_blocks()) /
-         static_cast<double>(free_space_.get_free_block_count() + tail_areas_.get_block_count() + 1);
+void BlockAllocator::sweep_reservation(bool is_forced) {
+  if (reservations_.empty()) return;
+  const auto next = reservations_.upper_bound(swept_cell_id_);
+  swept_cell_id_ = (next == reservations_.end() ? reservations_.begin() : next)->first;
+  if (is_forced || !index_.get_objects().contains(swept_cell_id_.first)) release_reservation(swept_cell_id_);
 }
 
-std::optional<BlockRun> BlockAllocator::allocate_shortest_run(uint64_t min_blocks, uint64_t max_blocks) {
-  const std::optional<BlockRun> run = free_space_.find_shortest_run(min_blocks);
+std::optional<BlockAddress> BlockAllocator::find_reservation(CellId cell_id) const {
+  const auto position = reservations_.find(cell_id);
+  return position == reservations_.end() ? std::nullopt : std::optional(position->second.base);
+}
+
+bool BlockAllocator::is_vacant(CellId cell_id, BlockAddress base, uint64_t offset) const {
+  const auto position = reservations_.find(cell_id);
+  return (position != reservations_.end() && position->second.base == base && position->second.is_vacant[offset]) ||
+         (free_space_.is_cell_start(base) && free_space_.is_hole(base + offset));
+}
+
+void BlockAllocator::take_vacant_block(CellId cell_id, BlockAddress base, uint64_t offset) {
+  if (free_space_.is_hole(base + offset)) {
+    free_space_.take_prefix({base + offset, 1}, 1);
+  } else if (reservations_.at(cell_id).is_vacant.reset(offset).none()) {
+    reservations_.erase(cell_id);
+  }
+}
+
+std::optional<BlockRun> BlockAllocator::allocate_stray_run(uint64_t max_blocks) {
+  std::optional<BlockRun> run = free_space_.find_shortest_run(SpaceKind::kHoles, max_blocks);
+  if (!run && may_strays_take_cells()) run = free_space_.find_shortest_run(SpaceKind::kCells, max_blocks);
+  if (!run) run = free_space_.find_longest_run(SpaceKind::kHoles);
   return run ? std::optional(free_space_.take_prefix(*run, max_blocks)) : std::nullopt;
 }
 
-uint64_t BlockAllocator::append_previous_ages(const WriteRecord& write, AgeList& ages) const {
-  auto* const first = ages.insert(ages.end(), write.blocks.size(), WriteAges::kMaxAge);
-  for (const StoredExtent& extent : write.previous) {
-    for (uint64_t index = 0; index < extent.get_run().block_count; ++index) {
-      first[extent.blocks.begin - write.blocks.begin + index] = ages_->get_age(extent.address + index);
-    }
+void BlockAllocator::allocate_runs(BlockUse use, uint64_t block_count, RunList& runs) {
+  if (use == BlockUse::kStray) {
+    return free_space_.take_fewest_runs(block_count, runs, SpaceKind::kHoles, !may_strays_take_cells());
   }
-  return std::accumulate(first, ages.end(), uint64_t{0}) / write.blocks.size();
+  // The cells that an older format has left unaligned become long holes.
+  const bool prefers_cells = use == BlockUse::kLog || has_spare_cell();
+  if (prefers_cells) tail_areas_.shrink_areas([&] { return free_space_.get_cell_block_count() >= block_count; });
+  free_space_.take_fewest_runs(block_count, runs, prefers_cells ? SpaceKind::kCells : SpaceKind::kHoles, prefers_cells);
 }
 
-void BlockAllocator::record_ages(std::span<WriteRecord* const> writes, const AgeList& previous_ages) {
-  const auto* age = previous_ages.begin();
-  for (const WriteRecord* write : writes) {
-    for (const BlockRun run : write->runs) {
-      for (uint64_t address = run.address; address < run.get_end(); ++address) ages_->record_write(address, *age++);
-    }
-  }
-}
-
-RunList BlockAllocator::allocate_cold_runs(uint64_t block_count) {
-  RunList runs;
-  for (; block_count > 0; block_count -= runs.back().block_count) {
-    runs.push_back(free_space_.take_prefix(*free_space_.find_first_run(1), block_count));
-  }
-  return runs;
-}
-
-RunList BlockAllocator::allocate_new_data_runs(uint64_t block_count) {
-  RunList runs;
-  for (; block_count > 0; block_count -= runs.back().block_count) {
-    const std::optional<BlockRun> isolated =
-        count_adjacent_blocks() < kReservedAdjacentBlocks ? free_space_.find_run_in_dense_group() : std::nullopt;
-    runs.push_back(isolated ? free_space_.take_prefix(*isolated, block_count)
-                            : tail_areas_.allocate_separate_run(block_count));
-  }
-  return runs;
-}
-
-std::optional<BlockRun> BlockAllocator::allocate_inline_run(uint64_t block_count) {
-  if (const std::optional<BlockRun> run = tail_areas_.allocate_run(block_count)) return run;
+std::optional<BlockRun> BlockAllocator::allocate_inline_run(BlockUse use, uint64_t block_count) {
+  if (const std::optional<BlockRun> run = tail_areas_.allocate_run(use, block_count)) return run;
+  const uint64_t area_blocks = tail_areas_.get_max_run_blocks(use);
+  if (area_blocks == 0) return std::nullopt;
   // With a second request in either case, a tail slot is better, because it announces new areas.
-  const uint64_t area_blocks = tail_areas_.get_max_run_blocks();
-  if (area_blocks == 0 || free_space_.find_shortest_run(std::min(block_count, area_blocks + 2))) return std::nullopt;
-  return tail_areas_.allocate_run(area_blocks);
+  const uint64_t min_blocks = std::min(block_count, area_blocks + 2);
+  const bool has_longer_run =
+      (use == BlockUse::kStray && free_space_.find_shortest_run(SpaceKind::kHoles, min_blocks)) ||
+      ((use != BlockUse::kStray || may_strays_take_cells()) &&
+       free_space_.find_shortest_run(SpaceKind::kCells, min_blocks));
+  return has_longer_run ? std::nullopt : tail_areas_.allocate_run(use, area_blocks);
 }
 
-BlockAddress BlockAllocator::allocate_hot_runs(uint64_t block_count, RunList& runs) {
-  if (block_count == 0) return kNoAddress;
-  const std::optional<BlockRun> inline_run = allocate_inline_run(block_count);
-  free_space_.take_fewest_runs(block_count - (inline_run ? inline_run->block_count : 0), runs);
-  if (!inline_run) return kNoAddress;
-  runs.push_back(*inline_run);
-  return inline_run->get_end();
+BlockAddress BlockAllocator::allocate_commit(std::span<const Segment> segments) {
+  std::array<uint64_t, kBlockUseCount> block_counts{};
+  for (const Segment& segment : segments) {
+    if (segment.address == kNoAddress) block_counts[static_cast<size_t>(segment.use)] += segment.block_count;
+  }
+  BlockAddress tail_address = kNoAddress;
+  std::array<RunList, kBlockUseCount> runs_by_use;
+  for (size_t index = 0; index < kBlockUseCount; ++index) {
+    if (block_counts[index] == 0) continue;
+    const auto use = static_cast<BlockUse>(index);
+    const std::optional<BlockRun> inline_run =
+        tail_address == kNoAddress ? allocate_inline_run(use, block_counts[index]) : std::nullopt;
+    allocate_runs(use, block_counts[index] - (inline_run ? inline_run->block_count : 0), runs_by_use[index]);
+    if (!inline_run) continue;
+    runs_by_use[index].push_back(*inline_run);
+    tail_address = inline_run->get_end();
+  }
+
+  std::array<size_t, kBlockUseCount> run_indices{};
+  for (const auto& [write, block_count, use, address] : segments) {
+    if (address != kNoAddress) append_run({address, block_count}, write->runs);
+    size_t& run_index = run_indices[static_cast<size_t>(use)];
+    for (uint64_t remaining = address == kNoAddress ? block_count : 0; remaining > 0;) {
+      BlockRun& source = runs_by_use[static_cast<size_t>(use)][run_index];
+      const BlockRun run = source.remove_prefix(remaining);
+      if (source.block_count == 0) ++run_index;
+      remaining -= run.block_count;
+      append_run(run, write->runs);
+    }
+  }
+
+  const bool lacks_stray_runs =
+      tail_address == kNoAddress && block_counts[static_cast<size_t>(BlockUse::kStray)] > 0 && !may_strays_take_cells();
+  for (int count = 0; count < kYieldedReservations && (lacks_stray_runs || !has_spare_cell()); ++count)
+    sweep_reservation(lacks_stray_runs);
+  return tail_address;
+}
+
+void BlockAllocator::renew_tail_areas() {
+  if (options_.uses_inline_tails) tail_areas_.renew_areas(may_strays_take_cells());
 }
 
 }  // namespace fedpool::store

@@ -1,77 +1,85 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
+#include <bitset>
 #include <span>
 
-#include "store/allocator/write_ages.h"
 #include "store/index/block_index.h"
 #include "store/journal/tail_areas.h"
 #include "store/store.h"
 
 namespace fedpool::store {
 
-// Places the data and the journal tails of commits so that they need few device requests. Performs no I/O.
+// An object, and the index of the first block of one of its cells.
+using CellId = std::pair<ObjectId, uint64_t>;
+
+// The next blocks of a write, within one cell.
+struct Segment {
+  WriteRecord* write;
+  uint64_t block_count;
+  BlockUse use;
+  BlockAddress address = kNoAddress;  // If set, the blocks are already allocated, and `use` does not apply.
+};
+
+// Owns the free space, and places the data and the journal tail of a commit in few device requests. Performs no I/O.
 //
-// One request needs adjacent free blocks, and random overwrites leave enough of those only where a third of the blocks
-// are free. When they become scarce, rarely overwritten (cold) data fills the free blocks with the lowest addresses,
-// however scattered. That concentrates the free space among the frequently overwritten (hot) data.
+// A cell of an object that is only partly written has a reservation, which keeps the rest of its device cell free.
+// Reservations are not stored, and yield to any commit that needs their blocks.
 class BlockAllocator {
  public:
-  BlockAllocator(const Geometry& geometry, const BlockBitmap& used_blocks, const StoreOptions& options);
+  BlockAllocator(const Geometry& geometry, const BlockIndex& index, const StoreOptions& options);
 
   // Returns whether a commit can have `block_count` blocks.
   bool prepare_blocks(uint64_t block_count);
-  // Sets the runs of `writes`, after a successful prepare_blocks() for their total size. Returns the address for an
-  // inline tail, or kNoAddress if the commit needs a packed block or a tail slot. If
-  // `are_overwrites_temporary`, new data is kept apart from overwrites, so that these leave long free runs behind; the
-  // total size must then be kMaxTransferBlocks at most.
-  BlockAddress allocate_commit(std::span<WriteRecord* const> writes, bool are_overwrites_temporary);
-  // Returns whether a packed block is better than a tail slot for the latest commit.
-  [[nodiscard]] bool should_pack_block() const;
-  // Exchanges the block at `address`, which allocate_commit() has just allocated, for one that recovery scans.
-  bool try_move_to_tail_area(BlockAddress& address);
-  // See TailAreas::renew_areas. The current commit must then write a tail slot with list_tail_areas().
-  void renew_tail_areas(bool uses_longest_runs);
+  // Appends the runs of `segments` to their writes, after a successful prepare_blocks() for those without an address.
+  // Returns the address for an inline tail, or kNoAddress if the commit needs a tail slot.
+  BlockAddress allocate_commit(std::span<const Segment> segments);
+  // The current commit must then write a tail slot with list_tail_areas().
+  void renew_tail_areas();
+
+  // Whether a free cell is left beside those that the log needs.
+  [[nodiscard]] bool has_spare_cell() const;
+  // Reserves a spare cell, if there is one, in place of the reservation that `cell_id` has.
+  bool reserve_cell(CellId cell_id);
+  void release_reservation(CellId cell_id);
+  [[nodiscard]] std::optional<BlockAddress> find_reservation(CellId cell_id) const;
+  // Whether block `offset` of the device cell at `base` is a hole, or reserved for `cell_id`.
+  [[nodiscard]] bool is_vacant(CellId cell_id, BlockAddress base, uint64_t offset) const;
+  void take_vacant_block(CellId cell_id, BlockAddress base, uint64_t offset);
+  // Returns one run of up to `max_blocks`, or nullopt if no block is free.
+  std::optional<BlockRun> allocate_stray_run(uint64_t max_blocks);
 
   void free_run(BlockRun run) { (geometry_.data.contains(run) ? free_space_ : page_space_).mark_free(run); }
   FreeSpaceMap& get_page_space() { return page_space_; }
   FreeSpaceMap& get_data_space() { return free_space_; }
   void free_tail(BlockAddress tail_address) { tail_areas_.unpin_tail(tail_address); }
   [[nodiscard]] std::vector<BlockRun> list_tail_areas() const { return tail_areas_.list_areas(); }
-  // Returns the share of the free blocks that follow another free block.
-  [[nodiscard]] double compute_adjacent_share() const;
-  [[nodiscard]] uint64_t count_adjacent_blocks() const;
-  [[nodiscard]] uint64_t get_free_run_count() const { return free_space_.get_run_count(); }
-
-  // For defragmentation; see FreeSpaceMap. A zone is no longer withheld once a commit needs its blocks.
-  BlockRun take_next_zone() { return free_space_.take_next_zone(); }
-  [[nodiscard]] bool is_fragmented(BlockRun zone) const { return free_space_.is_fragmented(zone); }
-  [[nodiscard]] uint64_t get_block_count() const { return geometry_.data.block_count; }
-  void withhold_zone(BlockRun zone) { free_space_.withhold_zone(zone); }
-  bool has_free_run(uint64_t min_blocks) { return free_space_.find_shortest_run(min_blocks).has_value(); }
-  std::optional<BlockRun> allocate_shortest_run(uint64_t min_blocks, uint64_t max_blocks);
+  // Returns the size of the free cells, those in tail areas included.
+  [[nodiscard]] uint64_t count_cell_blocks() const;
 
  private:
-  using AgeList = absl::InlinedVector<uint8_t, kMaxTransferBlocks>;
+  struct Reservation {
+    BlockAddress base;
+    std::bitset<kCellBlocks> is_vacant;
+  };
 
-  // Appends the age of each block that `write` replaces, and returns their mean.
-  uint64_t append_previous_ages(const WriteRecord& write, AgeList& ages) const;
-  void record_ages(std::span<WriteRecord* const> writes, const AgeList& previous_ages);
-  RunList allocate_cold_runs(uint64_t block_count);
-  RunList allocate_new_data_runs(uint64_t block_count);
-  // Returns the address for an inline tail, or kNoAddress.
-  BlockAddress allocate_hot_runs(uint64_t block_count, RunList& runs);
+  [[nodiscard]] bool may_strays_take_cells() const;
+  // Releases the next reservation in cyclic order if its object is gone, or if `is_forced`.
+  void sweep_reservation(bool is_forced);
   // Allocates the last blocks of `block_count` in a tail area, if that saves a request.
-  std::optional<BlockRun> allocate_inline_run(uint64_t block_count);
+  std::optional<BlockRun> allocate_inline_run(BlockUse use, uint64_t block_count);
+  void allocate_runs(BlockUse use, uint64_t block_count, RunList& runs);
 
   const Geometry& geometry_;
+  const BlockIndex& index_;
   const StoreOptions& options_;
+  const size_t max_reservation_count_;
   FreeSpaceMap free_space_;
   FreeSpaceMap page_space_;
   TailAreas tail_areas_;
-  // The hot data of the latest commit found no area. Packing it would mix it with the cold data.
-  bool needs_new_areas_ = false;
-  // Exists from the time that adjacent free blocks first become scarce.
-  std::optional<WriteAges> ages_;
+  absl::btree_map<CellId, Reservation> reservations_;
+  CellId swept_cell_id_;
 };
 
 }  // namespace fedpool::store

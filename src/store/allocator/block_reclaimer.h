@@ -10,7 +10,7 @@ namespace fedpool::store {
 
 // Returns the blocks that a commit has freed to the allocator once both of these hold:
 //  - A later tail has confirmed the commit. Until then, recovery checks the data of the records to find torn writes,
-//    and would mistake a reused block for one. A packed block may also hold the only copy of its records.
+//    and would mistake a reused block for one.
 //  - The reads that began before the commit completed have ended.
 class BlockReclaimer {
  public:
@@ -38,10 +38,10 @@ class BlockReclaimer {
     uint64_t commit_number_;
   };
 
-  // Records the completion of a commit whose tail, if it has one, reports `confirmed_number` as durable.
-  void complete_commit(uint64_t commit_number, std::optional<uint64_t> confirmed_number) {
+  // Records the completion of a commit whose tail reports `confirmed_number` as durable.
+  void complete_commit(uint64_t commit_number, uint64_t confirmed_number) {
     completed_number_ = commit_number;
-    confirmed_number_ = confirmed_number.value_or(confirmed_number_);
+    confirmed_number_ = confirmed_number;
   }
   // Makes needs_confirmation() true until the latest completed commit is confirmed.
   void request_confirmation() { requested_number_ = completed_number_; }

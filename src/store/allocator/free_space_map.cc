@@ -1,14 +1,20 @@
 #include "store/allocator/free_space_map.h"
 
 #include <bit>
-#include <numeric>
 
 #include "base/check.h"
 
 namespace fedpool::store {
 namespace {
 
-int count_runs(uint64_t word) { return std::popcount(word & ~(word << 1)); }
+uint64_t select_cells(uint64_t free_bits) {
+  constexpr uint64_t kCellMask = (uint64_t{1} << kCellBlocks) - 1;
+  uint64_t starts = free_bits;
+  for (uint64_t shift = 1; shift < kCellBlocks; shift *= 2) starts &= starts >> shift;
+  return (starts & (UINT64_MAX / kCellMask)) * kCellMask;
+}
+
+uint64_t select_holes(uint64_t free_bits) { return free_bits & ~select_cells(free_bits); }
 
 // Returns `words` as one number, shifted toward bit 0.
 template <size_t kWordCount>
@@ -24,12 +30,11 @@ std::array<uint64_t, kWordCount> shift_right(const std::array<uint64_t, kWordCou
 }  // namespace
 
 // Takes one step per class instead of one per run.
-uint64_t FreeSpaceMap::Group::compute_class_mask() const {
-  const uint64_t block_count = std::transform_reduce(free_bits.begin(), free_bits.end(), 0, std::plus(),
-                                                     [](uint64_t word) { return std::popcount(word); });
-  uint64_t mask = block_count > 0 && block_count <= kMaxDenseFreeBlocks ? 1U << kDenseClass : 0;
+uint32_t FreeSpaceMap::Bits::compute_class_mask() const {
+  const Bits& free_bits = *this;
+  uint32_t mask = 0;
   // The offsets at which kClassLengths[class_index] free blocks start.
-  auto starts = free_bits;
+  std::array<uint64_t, kGroupBlocks / 64> starts = free_bits;
   for (size_t class_index = 0; class_index + 1 < kClassLengths.size(); ++class_index) {
     const auto shifted = shift_right(starts, kClassLengths[class_index + 1] - kClassLengths[class_index]);
     uint64_t ended_runs = 0;
@@ -46,17 +51,23 @@ uint64_t FreeSpaceMap::Group::compute_class_mask() const {
   return mask | 1U << (kClassLengths.size() - 1);
 }
 
-uint64_t FreeSpaceMap::Group::find_next_bit(uint64_t offset, bool is_free) const {
+uint64_t FreeSpaceMap::Bits::find_next_bit(uint64_t offset, bool is_set) const {
   for (; offset < kGroupBlocks; offset += 64 - offset % 64) {
-    const uint64_t word = (is_free ? free_bits[offset / 64] : ~free_bits[offset / 64]) >> (offset % 64);
+    const uint64_t word = (is_set ? (*this)[offset / 64] : ~(*this)[offset / 64]) >> (offset % 64);
     if (word != 0) return offset + std::countr_zero(word);
   }
   return kGroupBlocks;
 }
 
-BlockRun FreeSpaceMap::Group::find_next_run(uint64_t offset) const {
+BlockRun FreeSpaceMap::Bits::find_next_run(uint64_t offset) const {
   const uint64_t begin = find_next_bit(offset, true);
   return {begin, find_next_bit(begin, false) - begin};
+}
+
+FreeSpaceMap::Bits FreeSpaceMap::Group::get_bits(SpaceKind kind) const {
+  Bits bits = free_bits;
+  for (uint64_t& word : bits) word = kind == SpaceKind::kCells ? select_cells(word) : select_holes(word);
+  return bits;
 }
 
 size_t FreeSpaceMap::get_class(uint64_t block_count) {
@@ -85,11 +96,10 @@ FreeSpaceMap::FreeSpaceMap(BlockRun region, const BlockBitmap& used_blocks) : Fr
 void FreeSpaceMap::flip_bits(uint64_t offset, uint64_t mask) {
   const uint64_t group_index = offset / kGroupBlocks;
   uint64_t& word = groups_[group_index].free_bits[offset % kGroupBlocks / 64];
-  const Counts change{static_cast<uint64_t>(std::popcount(word ^ mask) - std::popcount(word)),
-                      static_cast<uint64_t>(count_runs(word ^ mask) - count_runs(word))};
-  run_count_ += change.run_count;
-  section_counts_[group_index / kSectionGroups] += change;
-  if (is_withheld(group_index)) withheld_ += change;
+  const int64_t change = std::popcount(select_holes(word ^ mask)) - std::popcount(select_holes(word));
+  hole_count_ += change;
+  section_hole_counts_[group_index / kSectionGroups] += change;
+  if (is_withheld(group_index)) withheld_hole_count_ += change;
   word ^= mask;
   mark_dirty(group_index);
 }
@@ -126,31 +136,34 @@ std::pair<uint64_t, uint64_t> FreeSpaceMap::find_groups(BlockRun zone) const {
   return {to_index(zone.address), to_index(zone.get_end())};
 }
 
-FreeSpaceMap::Counts FreeSpaceMap::count_free_space(BlockRun zone) const {
-  Counts counts;
+uint64_t FreeSpaceMap::count_holes(BlockRun zone) const {
+  uint64_t hole_count = 0;
   for (auto [group_index, end] = find_groups(zone); group_index < end;) {
     if (group_index % kSectionGroups == 0 && group_index + kSectionGroups <= end) {
-      counts += section_counts_[group_index / kSectionGroups];
+      hole_count += section_hole_counts_[group_index / kSectionGroups];
       group_index += kSectionGroups;
       continue;
     }
-    for (const uint64_t word : groups_[group_index++].free_bits) {
-      counts.block_count += std::popcount(word);
-      counts.run_count += count_runs(word);
-    }
+    for (const uint64_t word : groups_[group_index++].free_bits) hole_count += std::popcount(select_holes(word));
   }
-  return counts;
+  return hole_count;
+}
+
+bool FreeSpaceMap::is_hole(BlockAddress address) const {
+  const uint64_t offset = address - region_.address;
+  const uint64_t word = groups_[offset / kGroupBlocks].free_bits[offset % kGroupBlocks / 64];
+  return (select_holes(word) >> offset % 64 & 1) != 0 && !is_withheld(offset / kGroupBlocks);
 }
 
 void FreeSpaceMap::withhold_zone(BlockRun zone) {
   // Groups that do not exist yet are wholly free, so they need no evacuation.
   const auto [first_index, end_index] = find_groups(zone);
   withheld_zone_ = {zone.address, std::min(zone.block_count, (end_index - first_index) * kGroupBlocks)};
-  withheld_ = count_free_space(zone);
+  withheld_hole_count_ = count_holes(zone);
 }
 
 BlockRun FreeSpaceMap::take_next_zone() {
-  const uint64_t max_blocks = round_up(std::max(run_count_ / 2, free_block_count_ / 4) + 1, kGroupBlocks);
+  const uint64_t max_blocks = round_up(hole_count_ / 2 + 1, kGroupBlocks);
   const BlockRun zone{region_.address + next_zone_offset_,
                       std::min(max_blocks, region_.block_count - next_zone_offset_)};
   next_zone_offset_ = (next_zone_offset_ + zone.block_count) % region_.block_count;
@@ -158,13 +171,14 @@ BlockRun FreeSpaceMap::take_next_zone() {
 }
 
 bool FreeSpaceMap::is_fragmented(BlockRun zone) const {
-  return count_free_space(zone).run_count * region_.block_count >= run_count_ * zone.block_count;
+  return static_cast<double>(count_holes(zone)) * region_.block_count >=
+         static_cast<double>(hole_count_) * zone.block_count;
 }
 
 bool FreeSpaceMap::add_group() {
   const uint64_t offset = groups_.size() * kGroupBlocks;
   if (offset >= region_.block_count) return false;
-  if (groups_.size() % kSectionGroups == 0) section_counts_.emplace_back();
+  if (groups_.size() % kSectionGroups == 0) section_hole_counts_.emplace_back();
   groups_.emplace_back();
   const uint64_t block_count = std::min<uint64_t>(kGroupBlocks, region_.block_count - offset);
   return set_blocks({region_.address + offset, block_count}, true);
@@ -191,46 +205,56 @@ void FreeSpaceMap::mark_free(BlockRun run) {
 void FreeSpaceMap::classify_dirty_groups() {
   for (const uint64_t group_index : dirty_groups_) {
     Group& group = groups_[group_index];
-    const uint64_t class_mask = group.compute_class_mask();
-    for (uint64_t changes = class_mask ^ group.class_mask; changes != 0; changes &= changes - 1) {
-      const int class_index = std::countr_zero(changes);
-      if ((class_mask >> class_index & 1) != 0) {
-        groups_by_class_[class_index].insert(group_index);
+    uint32_t list_mask = 0;
+    for (const SpaceKind kind : {SpaceKind::kHoles, SpaceKind::kCells}) {
+      list_mask |= group.get_bits(kind).compute_class_mask() << get_list_index(kind, 0);
+    }
+    for (uint32_t changes = list_mask ^ group.list_mask; changes != 0; changes &= changes - 1) {
+      const int list_index = std::countr_zero(changes);
+      if ((list_mask >> list_index & 1) != 0) {
+        group_lists_[list_index].insert(group_index);
       } else {
-        groups_by_class_[class_index].erase(group_index);
+        group_lists_[list_index].erase(group_index);
       }
     }
-    group.class_mask = class_mask;
+    group.list_mask = list_mask;
     group.is_dirty = false;
   }
   dirty_groups_.clear();
 }
 
 // Searches only the first group of the class that is not withheld.
-std::optional<BlockRun> FreeSpaceMap::find_run_in_class(size_t class_index, uint64_t min_blocks) const {
-  const IndexSet& group_indices = groups_by_class_[class_index];
+std::optional<BlockRun> FreeSpaceMap::find_run_in_class(SpaceKind kind, size_t class_index, uint64_t min_blocks) const {
+  const IndexSet& group_indices = group_lists_[get_list_index(kind, class_index)];
   std::optional<uint64_t> first = group_indices.find_next(0);
-  if (first && is_withheld(*first)) first = group_indices.find_next(find_groups(withheld_zone_).second);
+  if (first && kind == SpaceKind::kHoles && is_withheld(*first)) {
+    first = group_indices.find_next(find_groups(withheld_zone_).second);
+  }
   if (!first) return std::nullopt;
-  const uint64_t group_index = *first;
-  const Group& group = groups_[group_index];
-  for (BlockRun run = group.find_next_run(0); run.block_count > 0; run = group.find_next_run(run.get_end())) {
-    if (run.block_count >= min_blocks && (class_index == kDenseClass || get_class(run.block_count) == class_index)) {
-      return BlockRun{region_.address + group_index * kGroupBlocks + run.address, run.block_count};
+  const Bits bits = groups_[*first].get_bits(kind);
+  for (BlockRun run = bits.find_next_run(0); run.block_count > 0; run = bits.find_next_run(run.get_end())) {
+    if (run.block_count >= min_blocks && get_class(run.block_count) == class_index) {
+      return BlockRun{region_.address + *first * kGroupBlocks + run.address, run.block_count};
     }
   }
   return std::nullopt;
 }
 
-std::optional<BlockRun> FreeSpaceMap::find_shortest_run(uint64_t min_blocks) {
+std::optional<BlockRun> FreeSpaceMap::find_shortest_run(SpaceKind kind, uint64_t min_blocks) {
   if (min_blocks > kGroupBlocks) return std::nullopt;
   do {
     classify_dirty_groups();
     for (size_t class_index = get_class(min_blocks); class_index < kClassLengths.size(); ++class_index) {
-      if (const std::optional<BlockRun> run = find_run_in_class(class_index, min_blocks)) return run;
+      if (const std::optional<BlockRun> run = find_run_in_class(kind, class_index, min_blocks)) return run;
     }
-  } while (add_group());
+  } while (kind == SpaceKind::kCells && add_group());
   return std::nullopt;
+}
+
+std::optional<BlockRun> FreeSpaceMap::find_longest_run(SpaceKind kind) {
+  std::optional<BlockRun> run = find_shortest_run(kind, kGroupBlocks);
+  for (size_t index = kClassLengths.size(); !run && index-- > 0;) run = find_run_in_class(kind, index, 1);
+  return run;
 }
 
 BlockRun FreeSpaceMap::take_prefix(BlockRun run, uint64_t max_blocks) {
@@ -239,31 +263,18 @@ BlockRun FreeSpaceMap::take_prefix(BlockRun run, uint64_t max_blocks) {
   return run;
 }
 
-void FreeSpaceMap::take_fewest_runs(uint64_t block_count, RunList& runs) {
+void FreeSpaceMap::take_fewest_runs(uint64_t block_count, RunList& runs, SpaceKind preferred_kind,
+                                    bool is_kind_required) {
+  const SpaceKind other_kind = preferred_kind == SpaceKind::kHoles ? SpaceKind::kCells : SpaceKind::kHoles;
   for (; block_count > 0; block_count -= runs.back().block_count) {
-    const std::optional<BlockRun> whole = find_shortest_run(block_count);
-    runs.push_back(take_prefix(whole ? *whole : find_longest_run(), block_count));
+    std::optional<BlockRun> run = find_shortest_run(preferred_kind, block_count);
+    if (!run && is_kind_required) run = find_longest_run(preferred_kind);
+    if (!run) run = find_shortest_run(other_kind, block_count);
+    if (!run) run = find_longest_run(SpaceKind::kCells);
+    if (!run) run = find_longest_run(SpaceKind::kHoles);
+    FEDPOOL_CHECK(run, "no run was found with free_block_count={}", free_block_count_);
+    runs.push_back(take_prefix(*run, block_count));
   }
-}
-
-std::optional<BlockRun> FreeSpaceMap::find_first_run(uint64_t min_blocks) {
-  std::optional<BlockRun> first = find_shortest_run(min_blocks);
-  for (size_t class_index = get_class(min_blocks); first && class_index < kClassLengths.size(); ++class_index) {
-    first = std::min(*first, find_run_in_class(class_index, min_blocks).value_or(*first));
-  }
-  return first;
-}
-
-std::optional<BlockRun> FreeSpaceMap::find_run_in_dense_group() {
-  classify_dirty_groups();
-  return find_run_in_class(kDenseClass, 1);
-}
-
-BlockRun FreeSpaceMap::find_longest_run() {
-  std::optional<BlockRun> run = find_shortest_run(kGroupBlocks);
-  for (size_t class_index = kClassLengths.size(); !run && class_index-- > 0;) run = find_run_in_class(class_index, 1);
-  FEDPOOL_CHECK(run, "no run was found with free_block_count={}", free_block_count_);
-  return *run;
 }
 
 }  // namespace fedpool::store

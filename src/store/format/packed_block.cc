@@ -4,8 +4,6 @@
 
 #include <cstring>
 
-#include "base/check.h"
-
 namespace fedpool::store {
 namespace {
 
@@ -44,33 +42,6 @@ std::optional<PackedHeader> decode_header(ByteSpan block) {
 }
 
 }  // namespace
-
-std::optional<Buffer> start_packed_block(ByteSpan data, uint32_t data_checksum, size_t fragment_bytes) {
-  if (sizeof(PackedHeader) + fragment_bytes >= kMaxEndOffset) return std::nullopt;
-  // Until the block is finished, its checksum field holds that of the data.
-  PackedHeader header{.checksum = data_checksum, .fragment_bytes = static_cast<uint16_t>(fragment_bytes)};
-  Buffer block = Buffer::allocate(kBlockBytes);
-  header.compressed_bytes = LZ4_compress_default(
-      reinterpret_cast<const char*>(data.data()), reinterpret_cast<char*>(block.data() + header.get_data_offset()),
-      kBlockBytes, static_cast<int>(kMaxEndOffset - header.get_data_offset()));
-  if (header.compressed_bytes == 0) return std::nullopt;
-  std::ranges::copy(get_object_bytes(header), block.data());
-  std::fill(block.begin() + header.get_end_offset(), block.end(), 0);
-  return block;
-}
-
-void finish_packed_block(const JournalFragment& fragment, const KeyedChecksum& keyed_checksum, Buffer& block) {
-  PackedHeader header = read_header(block);
-  const uint32_t data_checksum = header.checksum;
-  FEDPOOL_CHECK(fragment.bytes.size() == header.fragment_bytes, "fragment_bytes={} differs from reserved_bytes={}",
-                fragment.bytes.size(), header.fragment_bytes);
-  header.key = fragment.key;
-  header.position = fragment.position;
-  std::ranges::copy(fragment.bytes, std::ranges::copy(get_object_bytes(header), block.data()).out);
-  const uint32_t checksum = KeyedChecksum(header.key).compute_checksum(get_checksummed_bytes(block));
-  std::ranges::copy(get_object_bytes(checksum), block.data());
-  while (keyed_checksum.verify_checksum(block, data_checksum)) ++block.data()[kMaxEndOffset];
-}
 
 std::optional<JournalFragment> decode_fragment(ByteSpan block) {
   const std::optional<PackedHeader> header = decode_header(block);

@@ -4,8 +4,8 @@
 
 #include "store/format/superblock.h"
 
-// A packed block holds one compressed data block and the journal records of its commit. That commit needs no tail, so
-// a single write is one request even if no two free blocks are adjacent.
+// A packed block holds one compressed data block and the journal records of its commit, which then has no tail. Only
+// format versions 3 and 4 wrote them.
 
 namespace fedpool::store {
 
@@ -15,11 +15,6 @@ struct JournalFragment {
   uint64_t position = 0;
   ByteSpan bytes;
 };
-
-// Returns a block for finish_packed_block(), or nullopt if compressing `data` does not free `fragment_bytes`.
-std::optional<Buffer> start_packed_block(ByteSpan data, uint32_t data_checksum, size_t fragment_bytes);
-// Ensures that `block` does not match the checksum of its data, which distinguishes it from a plain block.
-void finish_packed_block(const JournalFragment& fragment, const KeyedChecksum& keyed_checksum, Buffer& block);
 
 // Returns nullopt unless `block` is an intact packed block. Tenant data can pass for one, but lacks the key. The result
 // refers to `block`.

@@ -8,6 +8,12 @@
 
 namespace fedpool::store {
 
+// A block of a write that is in the log.
+struct LoggedBlock {
+  uint64_t block_index;
+  BlockAddress home;  // Allocated. kNoAddress stands for the block that the write replaces.
+};
+
 // A journal record that is not yet durable, with its data.
 struct Change {
   struct Completion {
@@ -19,9 +25,10 @@ struct Change {
 
   JournalRecord record;
   Buffer data;
-  std::shared_ptr<Completion> completion;  // Null in all parts of a split change but the last.
-  PinnedPages pages;                       // Those for which the change waits.
-  uint64_t replaced_extent_count = 0;      // By the earlier parts, at least one for each.
+  std::shared_ptr<Completion> completion;             // Null in all parts of a split change but the last.
+  PinnedPages pages;                                  // Those for which the change waits.
+  uint64_t replaced_extent_count = 0;                 // By the earlier parts, at least one for each.
+  absl::InlinedVector<LoggedBlock, 1> logged_blocks;  // Sorted.
 
   void finish(const Status& status) const;
   // Removes the blocks before `end` from a write or discard, and returns them as a change of their own.

@@ -9,36 +9,16 @@ namespace fedpool::store {
 // Where the records of a commit are.
 struct CommitLayout {
   CommitMark mark;
-  // The latest commit that the tail reports as durable. nullopt if the commit has a packed block instead of a tail.
-  std::optional<uint64_t> confirmed_number;
+  uint64_t confirmed_number = 0;  // The latest commit that the tail reports as durable.
   BlockAddress inline_tail = kNoAddress;
   bool needs_confirmation = false;  // Wrote something besides the two copies in a tail slot.
 
-  [[nodiscard]] bool uses_tail_slot() const { return confirmed_number && inline_tail == kNoAddress; }
+  [[nodiscard]] bool uses_tail_slot() const { return inline_tail == kNoAddress; }
 };
 
-// Turns the changes of a commit into as few device writes as possible. Performs no I/O.
-class CommitEncoder {
- public:
-  struct Options {
-    bool are_overwrites_temporary;  // See BlockAllocator::allocate_commit.
-    bool is_defragmenting;          // Leaves the longest free runs to the defragmenter.
-    bool may_pack;
-  };
-
-  CommitEncoder(JournalWriter& journal, BlockAllocator& allocator) : journal_(journal), allocator_(allocator) {}
-
-  // Sets the runs of the changes with data, and fills the empty `writes`. The journal space must be reserved, and the
-  // blocks prepared.
-  CommitLayout encode_commit(std::span<Change> changes, Options options, std::vector<DeviceWrite>& writes);
-
- private:
-  // If one of the blocks can hold the records too, moves it to a tail area and returns it; see start_packed_block().
-  std::optional<DeviceWrite> pack_block(std::span<Change> changes);
-
-  JournalWriter& journal_;
-  BlockAllocator& allocator_;
-  Encoder scratch_;
-};
+// Fills the empty `writes` with as few requests as possible for the data and the records of `changes`. Their journal
+// space must be reserved, and their runs allocated, with `inline_tail` as the result. Performs no I/O.
+CommitLayout encode_commit(std::span<const Change> changes, BlockAddress inline_tail, JournalWriter& journal,
+                           BlockAllocator& allocator, std::vector<DeviceWrite>& writes);
 
 }  // namespace fedpool::store

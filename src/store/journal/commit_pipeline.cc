@@ -47,7 +47,7 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
       options_(std::move(options)),
       commit_timer_(scheduler, [this] { advance_commits(); }),
       journal_(geometry, superblock),
-      allocator_(geometry, state.index.get_used_blocks(), options_),
+      allocator_(geometry, state.index, options_),
       reclaimer_(scheduler, allocator_, commit_timer_),
       loader_(scheduler, device, geometry, state.index, reclaimer_,
               std::bind_front(&CommitPipeline::handle_background_result, this)),
@@ -126,7 +126,7 @@ void CommitPipeline::advance_commits() {
     }
     write_commit(commit);
   }
-  // No commit with a tail has started since the awaited one completed, but packed ones may have.
+  // No commit has started since the awaited one completed.
   if (awaited_number_ > confirming_number_ && commits_.size() < kMaxCommitsInFlight) {
     if (scheduler_.get_time() < empty_commit_time_) {
       empty_commit_timer_.start_at(empty_commit_time_);
@@ -206,9 +206,7 @@ bool CommitPipeline::admit_change(Commit& commit) {
   }
   if (!has_journal_space(record_bytes)) return false;
   const uint64_t block_count = commit.growth.data_blocks + growth->data_blocks;
-  // See BlockAllocator::allocate_commit.
-  const uint64_t max_bulk_blocks = get_cache().get_home_count() > 0 ? kMaxTransferBlocks : kMaxBulkCommitBlocks;
-  const uint64_t max_block_count = growth->data_blocks >= kMinBulkWriteBlocks ? max_bulk_blocks : kMaxCommitBlocks;
+  const uint64_t max_block_count = growth->data_blocks >= kMinBulkWriteBlocks ? kMaxBulkCommitBlocks : kMaxCommitBlocks;
   if (commit.growth.data_blocks > 0 && block_count > max_block_count) return false;
   if (!prepare_blocks(block_count)) {
     // Blocks become free with later commits, unless release 0.4.1 has let retained blocks take the spare ones.
@@ -308,7 +306,6 @@ void CommitPipeline::add_relocations(Commit& commit) {
     const Result<Growth> growth = admit_record(relocation, state_, sum_pending_growth(), geometry_);
     is_index_full = !growth.ok();
     if (is_index_full) return false;
-    commit.relocated_block_count += relocation.blocks.size();
     add_change(commit, {relocation}, *growth);
     return true;
   });
@@ -325,14 +322,13 @@ void CommitPipeline::add_releases(Commit& commit) {
 }
 
 void CommitPipeline::write_commit(Commit& commit) {
-  const CommitEncoder::Options options{.are_overwrites_temporary = get_cache().get_home_count() > 0,
-                                       .is_defragmenting = write_back_.is_defragmenting(),
-                                       .may_pack = scheduler_.get_time() < confirmation_deadline_};
+  const BlockAddress inline_tail = planner_.place_commit(commit.changes, commit.growth.data_blocks);
+  if (defragmenter_ && commit.growth.data_blocks > 0) defragmenter_->handle_commit(planner_.take_stray_count());
   add_relocations(commit);
   add_releases(commit);
-  commit.layout = encoder_.encode_commit(commit.changes, options, writes_);
+  commit.layout = encode_commit(commit.changes, inline_tail, journal_, allocator_, writes_);
   commit.start_time = scheduler_.get_time();
-  confirming_number_ = commit.layout.confirmed_number.value_or(confirming_number_);
+  confirming_number_ = commit.layout.confirmed_number;
   resolver_.attach_changes(commit.changes);
   commit.layout.needs_confirmation |= !commit.page_writes.empty();
   std::ranges::move(commit.page_writes, std::back_inserter(writes_));
@@ -364,7 +360,7 @@ void CommitPipeline::complete_commit(Commit& commit) {
   const uint64_t number = layout.mark.number;
   journal_.set_durable_commit(layout.mark);
   if (position_mirror_ != nullptr) *position_mirror_ = layout.mark.end_position;
-  if (layout.confirmed_number) complete_tail(layout);
+  complete_tail(layout);
   reclaimer_.complete_commit(number, FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : reusable_number_);
   if (layout.needs_confirmation) {
     reclaimer_.request_confirmation();
@@ -392,12 +388,8 @@ void CommitPipeline::complete_commit(Commit& commit) {
     }
   }
   resolver_.remove_pending(commit.changes.size());
-  if (defragmenter_ && commit.growth.data_blocks > commit.relocated_block_count) {
-    defragmenter_->handle_write(commit.growth.data_blocks - commit.relocated_block_count);
-  }
 }
 
-// A packed block extends the previous tail and does not supersede it, so it causes no call.
 void CommitPipeline::complete_tail(const CommitLayout& layout) {
   const auto free_previous_tail = [&] {
     if (previous_inline_tail_ != kNoAddress) allocator_.free_tail(std::exchange(previous_inline_tail_, kNoAddress));
@@ -406,8 +398,8 @@ void CommitPipeline::complete_tail(const CommitLayout& layout) {
   free_previous_tail();
   previous_inline_tail_ = std::exchange(durable_inline_tail_, layout.inline_tail);
   if (!keeps_previous_tail) free_previous_tail();
-  reusable_number_ = keeps_previous_tail ? confirmed_number_ : *layout.confirmed_number;
-  confirmed_number_ = *layout.confirmed_number;
+  reusable_number_ = keeps_previous_tail ? confirmed_number_ : layout.confirmed_number;
+  confirmed_number_ = layout.confirmed_number;
   if (layout.uses_tail_slot()) slot_confirmed_number_ = confirmed_number_;
   confirmation_deadline_ = scheduler_.get_time() + kConfirmationDelay;
 }
@@ -439,9 +431,7 @@ void CommitPipeline::apply_change(Change& change, uint64_t commit_number) {
     return fail_permanently(absl::DataLossError("the block index is corrupt: a page disagrees with the checkpoint"));
   }
   reader_.handle_freed_runs(freed_runs_);
-  if (!change.data.empty() && options_.uses_write_back) {
-    write_back_.handle_write(std::get<WriteRecord>(change.record), change.data);
-  }
+  if (!change.data.empty()) write_back_.handle_write(change, freed_runs_);
   write_back_.get_cache().reserve_homes(commit_number, freed_runs_);
   reclaimer_.defer_frees(freed_runs_);
 }

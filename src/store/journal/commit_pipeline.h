@@ -6,6 +6,7 @@
 
 #include "store/admission.h"
 #include "store/allocator/defragmenter.h"
+#include "store/allocator/write_planner.h"
 #include "store/index/checkpointer.h"
 #include "store/index/index_maintenance.h"
 #include "store/journal/change_queue.h"
@@ -41,8 +42,7 @@ class CommitPipeline {
   struct Commit {
     std::vector<Change> changes;
     Growth growth;
-    uint64_t relocated_block_count = 0;  // Part of growth.data_blocks.
-    uint64_t extent_count = 0;           // The work of applying the records, in replaced extents.
+    uint64_t extent_count = 0;  // The work of applying the records, in replaced extents.
     std::vector<DeviceWrite> page_writes;
     CommitLayout layout;
     size_t pending_write_count = 0;
@@ -96,7 +96,6 @@ class CommitPipeline {
   JournalWriter journal_;
   BlockAllocator allocator_;
   BlockReclaimer reclaimer_;
-  CommitEncoder encoder_{journal_, allocator_};
   PageLoader loader_;
   RecordResolver resolver_{state_.index};
 
@@ -131,6 +130,7 @@ class CommitPipeline {
   Timer failure_timer_;
   Checkpointer checkpointer_;
   WriteBackController write_back_;
+  WritePlanner planner_{state_.index, allocator_, write_back_};
   BlockReader reader_;
   IndexMaintenance maintenance_;
   std::optional<Defragmenter> defragmenter_;

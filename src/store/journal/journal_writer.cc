@@ -1,13 +1,10 @@
 #include "store/journal/journal_writer.h"
 
-#include "store/format/packed_block.h"
-
 namespace fedpool::store {
 
 JournalWriter::JournalWriter(const Geometry& geometry, const Superblock& superblock)
     : geometry_(geometry),
       key_(superblock.journal_key),
-      keyed_checksum_(superblock.checksum_key),
       start_position_(superblock.checkpoint.start_position),
       page_number_(superblock.first_page_number),
       durable_commit_{.end_position = get_end_position()} {}
@@ -51,21 +48,7 @@ CommitMark JournalWriter::write_pages(PageHeader& header, BlockRun tail_run, std
     unwritten_.clear();
     unwritten_.put_bytes({tail.data() + sizeof(PageHeader), tail_bytes});
   }
-  return end_commit();
-}
-
-CommitMark JournalWriter::commit_packed(DeviceWrite block, std::vector<DeviceWrite>& writes) {
-  ++commit_count_;
-  finish_packed_block(
-      {key_, page_number_ * kPagePayloadBytes + committed_bytes_, unwritten_.get_bytes().subspan(committed_bytes_)},
-      keyed_checksum_, block.data);
-  writes.push_back(std::move(block));
-  return end_commit();
-}
-
-CommitMark JournalWriter::end_commit() {
   reserved_bytes_ = 0;
-  committed_bytes_ = unwritten_.size();
   return {commit_count_, get_end_position()};
 }
 

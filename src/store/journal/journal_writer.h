@@ -27,10 +27,6 @@ class JournalWriter {
   // Both end a commit, and append its tail and then its full pages to `writes`.
   CommitMark commit_inline(BlockAddress tail_address, std::vector<DeviceWrite>& writes);
   CommitMark commit_to_slot(std::span<const BlockRun> tail_areas, std::vector<DeviceWrite>& writes);
-  // Ends a commit without a tail: finishes the packed `block` with its records, and appends it to `writes`.
-  CommitMark commit_packed(DeviceWrite block, std::vector<DeviceWrite>& writes);
-  // Returns the limit for the records of commit_packed(), which never completes a page.
-  [[nodiscard]] size_t get_max_fragment_bytes() const { return kPagePayloadBytes - 1 - committed_bytes_; }
 
   // Records that all writes of `commit` and of the earlier commits have completed.
   void set_durable_commit(CommitMark commit) { durable_commit_ = commit; }
@@ -47,17 +43,14 @@ class JournalWriter {
  private:
   [[nodiscard]] uint64_t get_end_position() const { return page_number_ * kPagePayloadBytes + unwritten_.size(); }
   PageHeader start_commit();
-  CommitMark end_commit();
   CommitMark write_pages(PageHeader& header, BlockRun tail_run, std::vector<DeviceWrite>& writes);
 
   const Geometry& geometry_;
   JournalKey key_;
-  KeyedChecksum keyed_checksum_;
   uint64_t start_position_;
   // The stream from the start of page_number_, which is the first page not yet sent to the journal region.
   uint64_t page_number_;
   Encoder unwritten_;
-  size_t committed_bytes_ = 0;  // The prefix of unwritten_ that belongs to earlier commits.
   uint64_t reserved_bytes_ = 0;
   uint64_t commit_count_ = 0;
   uint64_t slot_write_count_ = 0;

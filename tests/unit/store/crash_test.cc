@@ -79,7 +79,7 @@ class CrashTester : StoreHarness {
         random_(seed) {}
   ~CrashTester() { tasks.cancel_all(); }
 
-  // Single-block writes to a nearly full device exhaust the adjacent free blocks, so that the store packs blocks.
+  // Single-block writes to a nearly full device all pass through a small log.
   void run_fragmented() {
     is_fragmented_ = true;
     device.get_options().size_bytes = kMinDeviceBytes;
@@ -382,21 +382,22 @@ TEST(StoreCrashTest, MatchesModelAcrossCrashes) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     CrashTester(seed).run();
   }
-  for (const std::string path : {"change_split", "checkpoint_written", "journal_full", "out_of_free_blocks",
-                                 "torn_data_dropped", "write_back", "window_defragmented", "zone_evacuated"}) {
+  for (const std::string path :
+       {"change_split", "checkpoint_written", "journal_full", "out_of_free_blocks", "torn_data_dropped", "write_back",
+        "cell_gathered", "written_in_place", "zone_evacuated"}) {
     EXPECT_GT(test_hooks::get_coverage_counts().at("store." + path), 0) << path;
   }
 }
 
-TEST(StoreCrashTest, MatchesModelWithPackedBlocks) {
+TEST(StoreCrashTest, MatchesModelWithSingleBlockWrites) {
   static uint64_t next_seed = GTEST_FLAG_GET(random_seed) * uint64_t{1000000};
-  uint64_t& recovered_count = test_hooks::get_coverage_counts().at("store.fragment_recovered") = 0;
+  uint64_t& write_back_count = test_hooks::get_coverage_counts().at("store.write_back") = 0;
   for (int count = 0; count < 60 && !HasFailure(); ++count) {
     const uint64_t seed = ++next_seed;
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     CrashTester(seed).run_fragmented();
   }
-  EXPECT_GT(recovered_count, 0);
+  EXPECT_GT(write_back_count, 0);
 }
 
 TEST(StoreCrashTest, MatchesModelWithIndexPages) {
@@ -436,11 +437,7 @@ TEST(StoreCrashTest, DetectsPlantedBugs) {
     for (uint64_t seed = 1; seed <= 500 && failures.size() == 0; ++seed) {
       const testing::ScopedFakeTestPartResultReporter reporter(&failures);
       CrashTester tester(seed);
-      if (name.starts_with("store.paged")) {
-        tester.run_paged();
-      } else {
-        name.starts_with("store.packed") ? tester.run_fragmented() : tester.run();
-      }
+      name.starts_with("store.paged") ? tester.run_paged() : tester.run();
     }
     is_enabled = false;
     EXPECT_GT(failures.size(), 0) << name;

@@ -1,33 +1,40 @@
 #include "store/format/packed_block.h"
 
 #include <lz4.h>
-#include <lz4hc.h>
 
-#include <filesystem>
 #include <fstream>
 
 #include "base/test_hooks.h"
-#include "simulation/runtime/planted_bug.h"
+#include "store/format/codec.h"
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {
 namespace {
 
 constexpr uint64_t kCompressibleEpoch = 1;
-constexpr uint64_t kIncompressibleEpoch = 2;
 constexpr uint64_t kBarelyCompressibleEpoch = 3;
 
 uint64_t get_coverage_count(const std::string& name) { return test_hooks::get_coverage_counts().at(name); }
 
 const KeyedChecksum kKeyedChecksum({1});
 
-Buffer make_packed_block(const Buffer& data, uint32_t data_checksum) {
-  Buffer block = start_packed_block(data, data_checksum, 6).value();
-  finish_packed_block({.position = 9, .bytes = to_bytes("record")}, kKeyedChecksum, block);
+// Encodes a block as format version 4 did, with the fragment "record" at position 9.
+Buffer make_packed_block(const Buffer& data) {
+  constexpr std::string_view kFragment = "record";
+  std::string compressed(kBlockBytes, 0);
+  compressed.resize(LZ4_compress_default(to_text(data).data(), compressed.data(), kBlockBytes, kBlockBytes));
+  Encoder encoder;
+  encoder.put_fixed(static_cast<uint16_t>(kFragment.size()));
+  encoder.put_fixed(static_cast<uint16_t>(compressed.size()));
+  encoder.put_fixed(JournalKey{});
+  encoder.put_fixed(uint64_t{9});
+  encoder.put_bytes(to_bytes(kFragment));
+  encoder.put_bytes(to_bytes(compressed));
+  const uint32_t checksum = KeyedChecksum({}).compute_checksum(encoder.get_bytes());
+  Buffer block = Buffer::allocate_zeroed(kBlockBytes);
+  std::ranges::copy(encoder.get_bytes(), std::ranges::copy(get_object_bytes(checksum), block.data()).out);
   return block;
 }
-
-Buffer make_packed_block(const Buffer& data) { return make_packed_block(data, kKeyedChecksum.compute_checksum(data)); }
 
 TEST(PackedBlockTest, ReturnsTheOriginalContentsOrAnErrorAfterAnyChangedByte) {
   const Buffer data = make_data(kObject, {0, 1}, {kBarelyCompressibleEpoch, 1});
@@ -44,17 +51,6 @@ TEST(PackedBlockTest, ReturnsTheOriginalContentsOrAnErrorAfterAnyChangedByte) {
     intact_count += fragment ? 1 : 0;
   }
   EXPECT_THAT(intact_count, testing::AllOf(testing::Gt(0), testing::Lt(256))) << "only the padding is unprotected";
-  EXPECT_FALSE(start_packed_block(make_data(kObject, {0, 1}, {kIncompressibleEpoch, 1}), 0, 6));
-}
-
-TEST(PackedBlockTest, NeverHasTheChecksumOfItsData) {
-  const Buffer data = make_data(kObject, {0, 1}, {kCompressibleEpoch, 1});
-  const Buffer packed = make_packed_block(data);
-  for (const uint32_t colliding_checksum : {compute_crc32c(packed), kKeyedChecksum.compute_checksum(packed)}) {
-    const Buffer block = make_packed_block(data, colliding_checksum);
-    EXPECT_FALSE(kKeyedChecksum.verify_checksum(block, colliding_checksum));
-    EXPECT_TRUE(decode_fragment(block));
-  }
 }
 
 TEST(PackedBlockTest, DoesNotPassForOtherDataWithTheSameCrc) {
@@ -101,34 +97,10 @@ class PackedStoreTest : public testing::Test, public StoreHarness {
     }
   }
 
-  // Each commit overwrites one hot block and one other, whose data may take an address that the hot one has freed.
-  // Returns after how many of the commits a power loss would lose an acknowledged write.
-  int count_losses_with_a_hot_block() {
-    StoreHarness restarted(kMinDeviceBytes);
-    int loss_count = 0;
-    for (int commit_index = 0; commit_index < 300; ++commit_index) {
-      for (const BlockWrite& block_write : {make_write({0, 1}, {kCompressibleEpoch, ++sequence}), make_next_write()}) {
-        tasks.spawn([this, block_write]() -> Task<> { EXPECT_OK(co_await store->write_blocks(block_write)); });
-      }
-      EXPECT_TRUE(simulation.wait_until([&] { return tasks.is_empty(); }, 10s));
-      restarted.device.restore_image(device.get_image());
-      EXPECT_OK(restarted.restart());
-      loss_count += restarted.list_extents() == list_extents() ? 0 : 1;
-    }
-    return loss_count;
-  }
-
   Random random{1};
   uint64_t sequence = 1;
   std::vector<Version> versions = std::vector<Version>(kBlockCount, {kCompressibleEpoch, 1});
 };
-
-TEST_F(PackedStoreTest, SingleUniformWritesCostAboutOneUnit) {
-  open_fragmented_store();
-  device.get_counters() = {};
-  overwrite_blocks(5000);
-  EXPECT_LT(device.get_counters().write_units, 1.15 * 5000);
-}
 
 TEST_F(PackedStoreTest, PowerLossKeepsEveryAcknowledgedWrite) {
   open_fragmented_store();
@@ -137,16 +109,6 @@ TEST_F(PackedStoreTest, PowerLossKeepsEveryAcknowledgedWrite) {
     ASSERT_OK(restart());
     expect_current_blocks();
   }
-}
-
-TEST_F(PackedStoreTest, ReusesNoBlockBeforeATailConfirmsItsReplacement) {
-  open_fragmented_store();
-  // A hot block is packed only if no two free blocks are adjacent.
-  const uint64_t capacity_blocks = store->get_capacity_bytes() / kBlockBytes;
-  ASSERT_OK(write(make_write({kBlockCount, capacity_blocks}, {kCompressibleEpoch, 1})));
-  EXPECT_EQ(count_losses_with_a_hot_block(), 0);
-  const auto bug = simulation::enable_planted_bug("store.packed_block_confirms");
-  EXPECT_GT(count_losses_with_a_hot_block(), 0);
 }
 
 TEST_F(PackedStoreTest, DamageAfterTheConfirmationDelayIsReportedAsCorruption) {
@@ -185,18 +147,6 @@ TEST_F(PackedStoreTest, OpensTheStoredDiskOfFormatVersion3) {
   EXPECT_GT(get_coverage_count("store.fragment_recovered"), recovered_count);
   for (uint64_t count = 0; count < kFixtureWriteCount; ++count) make_next_write();
   expect_current_blocks();
-}
-
-// Run with --gtest_also_run_disabled_tests and a new kFixturePath for a new format version.
-TEST_F(PackedStoreTest, DISABLED_CreatesTheStoredDisk) {
-  ASSERT_FALSE(std::filesystem::exists(kFixturePath)) << "the fixture of a format version never changes";
-  open_fragmented_store();
-  Buffer contents = Buffer::allocate(kMinDeviceBytes);
-  device.get_image().read_bytes(0, contents);
-  std::string compressed(kMinDeviceBytes, 0);
-  compressed.resize(LZ4_compress_HC(reinterpret_cast<const char*>(contents.data()), compressed.data(), kMinDeviceBytes,
-                                    kMinDeviceBytes, LZ4HC_CLEVEL_MAX));
-  ASSERT_TRUE(std::ofstream(kFixturePath, std::ios::binary) << compressed << std::flush);
 }
 
 }  // namespace

@@ -1,0 +1,97 @@
+#include "store/allocator/write_planner.h"
+
+#include "base/test_hooks.h"
+
+namespace fedpool::store {
+namespace {
+
+WriteRecord& get_write(Change& change) { return std::get<WriteRecord>(change.record); }
+
+bool has_previous_data(const WriteRecord& write, BlockRange blocks) {
+  return std::ranges::any_of(
+      write.previous, [&](const StoredExtent& extent) { return extent.has_data() && extent.blocks.overlaps(blocks); });
+}
+
+// Removes and returns the longest prefix of `changes` whose data continues that of the first.
+std::span<Change> take_adjacent_changes(std::span<Change>& changes) {
+  size_t count = 1;
+  for (; count < changes.size() && !changes[count].data.empty() && !changes.front().data.empty(); ++count) {
+    const WriteRecord& last = get_write(changes[count - 1]);
+    const WriteRecord& next = get_write(changes[count]);
+    if (next.object_id != last.object_id || next.blocks.begin != last.blocks.end) break;
+  }
+  return std::exchange(changes, changes.subspan(count)).first(count);
+}
+
+}  // namespace
+
+BlockAddress WritePlanner::place_commit(std::span<Change> changes, uint64_t block_count) {
+  segments_.clear();
+  while (!changes.empty()) {
+    const std::span<Change> adjacent = take_adjacent_changes(changes);
+    if (adjacent.front().data.empty()) continue;
+    const BlockRange adjacent_blocks{get_write(adjacent.front()).blocks.begin, get_write(adjacent.back()).blocks.end};
+    for (Change& change : adjacent) {
+      for (BlockRange remainder = get_write(change).blocks; !remainder.empty();) {
+        const BlockRange blocks = remainder.intersect(get_cell_blocks(remainder.begin));
+        may_take_blocks_ = allocator_.get_data_space().get_free_block_count() >= block_count + kCellBlocks;
+        segments_.push_back(plan_segment(change, blocks, adjacent_blocks));
+        if (segments_.back().use == BlockUse::kStray) stray_count_ += blocks.size();
+        remainder.begin = blocks.end;
+      }
+    }
+  }
+  return segments_.empty() ? kNoAddress : allocator_.allocate_commit(segments_);
+}
+
+BlockAddress WritePlanner::find_base(const CellLayout& layout) {
+  const CellId cell_id{layout.object_id, layout.blocks.begin};
+  if (!may_take_blocks_) return kNoAddress;
+  if (const std::optional<BlockAddress> base = allocator_.find_reservation(cell_id)) return *base;
+  if (layout.has_home()) return layout.base;
+  const bool is_reserved = layout.data_block_count == 0 && allocator_.reserve_cell(cell_id);
+  return is_reserved ? *allocator_.find_reservation(cell_id) : kNoAddress;
+}
+
+Segment WritePlanner::plan_segment(Change& change, BlockRange blocks, BlockRange adjacent_blocks) {
+  WriteRecord& write = get_write(change);
+  const BlockRange cell = get_cell_blocks(blocks.begin);
+  const CellId cell_id{write.object_id, cell.begin};
+  if (adjacent_blocks.intersect(cell) == cell) {
+    allocator_.release_reservation(cell_id);
+    return {&write, blocks.size(), BlockUse::kCell};
+  }
+  const Segment stray{&write, blocks.size(), BlockUse::kStray};
+  const bool is_overwrite = has_previous_data(write, blocks);
+  const bool may_log = write_back_.may_log(is_overwrite);
+  const bool is_long = to_byte_count(adjacent_blocks.size()) >= kIoUnitBytes;
+  if ((!may_log && (is_overwrite || !is_long)) || !index_.is_loaded({write.object_id, blocks})) return stray;
+
+  const CellLayout layout(index_, write_back_.get_cache(), {write.object_id, blocks});
+  const BlockAddress base = find_base(layout);
+  std::bitset<kCellBlocks> is_vacant;
+  std::optional<BlockAddress> common_base;
+  for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
+    const uint64_t offset = index - cell.begin;
+    is_vacant[offset] = base != kNoAddress && allocator_.is_vacant(cell_id, base, offset);
+    const BlockAddress home = is_vacant[offset] ? base + offset : layout.addresses[offset];
+    // A commit in flight has written the block for the first time, and has found its home.
+    if (home == kNoAddress && has_previous_data(write, {index, index + 1})) continue;
+    if (home == kNoAddress || std::exchange(common_base, home - offset).value_or(home - offset) != home - offset)
+      return stray;
+  }
+  const bool is_direct = is_long && is_vacant.count() == blocks.size();
+  // Without free cells the log takes holes, and then pays only if it keeps a cell contiguous.
+  if (!is_direct && (!may_log || (allocator_.count_cell_blocks() < kCellBlocks && !layout.has_home()))) return stray;
+
+  for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
+    const uint64_t offset = index - cell.begin;
+    if (is_vacant[offset]) allocator_.take_vacant_block(cell_id, base, offset);
+    if (!is_direct) change.logged_blocks.push_back({index, is_vacant[offset] ? base + offset : kNoAddress});
+  }
+  if (!is_direct) return {&write, blocks.size(), BlockUse::kLog};
+  FEDPOOL_COVER("store.written_in_place");
+  return {&write, blocks.size(), BlockUse::kCell, base + blocks.begin - cell.begin};
+}
+
+}  // namespace fedpool::store

@@ -35,6 +35,7 @@ class IoUnitsBenchmark {
     reopen_store(/*uses_write_back=*/!options_.starts_fragmented);
     options_.starts_fragmented || options_.starts_aged ? prefill_randomly() : prefill_sequentially();
     if (options_.starts_fragmented) reopen_store();
+    measure_scan();
     for (int phase = 0; phase < kPhaseCount; ++phase) run_phase(phase == 1 ? options_.backfill_fraction : 0);
     measure_scan();
     if (options_.idle_seconds > 0) {

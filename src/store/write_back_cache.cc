@@ -62,7 +62,7 @@ WriteBackCache::Entry* WriteBackCache::find_neighbor(const Entry& entry, int ste
 
 void WriteBackCache::assign_home(Entry& entry, BlockAddress vacant_home, const StoredExtent& previous,
                                  std::vector<BlockRun>& freed_runs) {
-  const bool has_home = entry.home != kNoAddress && entry.version == previous.version && vacant_home == kNoAddress;
+  const bool has_home = entry.has_home() && entry.version == previous.version && vacant_home == kNoAddress;
   if (entry.has_write_in_flight()) {
     if (vacant_home != kNoAddress) freed_runs.push_back({vacant_home, 1});
     return set_state(entry, kWritingBackOldData);
@@ -99,8 +99,7 @@ void WriteBackCache::add_write(const Change& change, bool caches_all, std::vecto
     Entry& entry = entries_[key];
     entry.key = key;
     // A stray still returns to the home that it has, but a whole cell has moved.
-    const bool is_cell_moved = write.blocks.size() >= kCellBlocks;
-    if (is_logged || entry.has_write_in_flight() || (entry.home != kNoAddress && !is_cell_moved)) {
+    if (is_logged || entry.has_write_in_flight() || (entry.has_home() && !change.has_new_cells)) {
       assign_home(entry, vacant_home, previous, freed_runs);
     } else {
       release_home(entry, freed_runs);
@@ -164,7 +163,6 @@ void WriteBackCache::move_block(const Block& block, BlockAddress home, std::vect
 }
 
 std::optional<BlockAddress> WriteBackCache::find_home(ObjectId object_id, uint64_t block_index, Version version) const {
-  if (entries_.size() == counts_[kClean]) return std::nullopt;
   const auto position = entries_.find({object_id, block_index});
   if (position == entries_.end() || position->second.home == kNoAddress || position->second.version != version)
     return std::nullopt;
@@ -236,10 +234,7 @@ void WriteBackCache::take_relocations(absl::FunctionRef<bool(WriteRecord&)> comm
     record.blocks = {begin, begin + group.size()};
     record.runs = {{first.home, static_cast<uint32_t>(group.size())}};
     const bool is_committed = is_current(first) && commit_record(record);
-    for (Entry* entry : group) {
-      if (is_committed) entry->home = kNoAddress;
-      set_state(*entry, is_committed ? kClean : kIdle);
-    }
+    for (Entry* entry : group) set_state(*entry, is_committed ? kClean : kIdle);
   }
 }
 

@@ -96,14 +96,15 @@ class WriteBackCache {
 
   struct Entry : ListHook {
     Key key;
-    State state = kStateCount;
-    BlockAddress home = kNoAddress;
+    State state = kClean;
+    BlockAddress home = kNoAddress;  // A clean entry keeps it, because its relocation may still be in flight.
     uint64_t reserving_commit_number = 0;
     Version version;
     uint32_t checksum = 0;
     std::array<uint8_t, kBlockBytes> data;
 
-    [[nodiscard]] bool owns_home() const { return state != kAwaitingHome && home != kNoAddress; }
+    [[nodiscard]] bool has_home() const { return state != kClean; }
+    [[nodiscard]] bool owns_home() const { return has_home() && state != kAwaitingHome; }
     [[nodiscard]] bool has_write_in_flight() const { return state == kWritingBack || state == kWritingBackOldData; }
   };
 

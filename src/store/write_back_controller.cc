@@ -7,8 +7,8 @@ namespace fedpool::store {
 namespace {
 
 constexpr double kMinFillFraction = 0.55;
-// Below this, strays need less device time, so write-back uses only idle time.
-constexpr double kMinUrgentFillFraction = 0.7;
+// So few strays are cheap to gather later.
+constexpr uint64_t kEmptyDivisor = 256;
 // Small strays are cached while this share of them has several blocks, because reading them needs a request for each.
 constexpr double kMinMultiBlockShare = 0.05;
 constexpr double kShareSmoothing = 1.0 / 256;
@@ -19,7 +19,7 @@ constexpr uint64_t kDeviceBlocksPerCachedBlock = 16;
 constexpr size_t kExcessBlocksPerWriteBack = 16;
 constexpr size_t kMaxExcessBlocks = 512;
 // Paced write-backs keep this part of the cache free for bursts.
-constexpr size_t kHeadroomDivisor = 3;
+constexpr size_t kHeadroomDivisor = 4;
 // Up to this size, one request costs fewer I/O units than two.
 constexpr size_t kMinGroupBlocks = 7;
 constexpr size_t kMaxWaitingMoves = 32;
@@ -49,10 +49,12 @@ bool WriteBackController::does_log_overwrites() const {
                                          kMinFillFraction * geometry_.capacity_blocks;
 }
 
-bool WriteBackController::may_log(bool is_overwrite) const {
-  if (!options_.uses_write_back || (is_overwrite && !does_log_overwrites())) return false;
-  return cache_.get_home_count() < get_limit_blocks() ||
-         index_.get_data_block_count() >= kMinUrgentFillFraction * geometry_.capacity_blocks;
+bool WriteBackController::does_place_new_data() const {
+  return options_.uses_write_back && index_.get_data_block_count() >= geometry_.capacity_blocks / kEmptyDivisor;
+}
+
+bool WriteBackController::may_log() const {
+  return does_log_overwrites() || cache_.get_home_count() < get_limit_blocks();
 }
 
 // The log thus takes at most about half of the cells that it could have.

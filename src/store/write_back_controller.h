@@ -20,9 +20,11 @@ class WriteBackController {
                       BlockAllocator& allocator, BlockReclaimer& reclaimer, const StoreOptions& options,
                       std::function<void(const Status&)> handle_result);
 
-  // Whether a write may use the log now.
-  [[nodiscard]] bool may_log(bool is_overwrite) const;
+  // Whether overwrites, and whether first writes, keep their cells contiguous.
   [[nodiscard]] bool does_log_overwrites() const;
+  [[nodiscard]] bool does_place_new_data() const;
+  // On a half-empty device, no commit waits for the log.
+  [[nodiscard]] bool may_log() const;
   // Call after applying a write with data; see WriteBackCache::add_write.
   void handle_write(const Change& change, std::vector<BlockRun>& freed_runs);
   void start_write_backs();

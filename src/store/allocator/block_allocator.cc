@@ -42,6 +42,17 @@ bool BlockAllocator::prepare_blocks(uint64_t block_count) {
   return is_sufficient();
 }
 
+bool BlockAllocator::prepare_cells(uint64_t block_count) {
+  const auto is_sufficient = [&] {
+    return free_space_.get_cell_block_count() >= block_count ||
+           free_space_.get_cell_block_count() + tail_areas_.count_unpinned_blocks(BlockUse::kCell) >= block_count;
+  };
+  if (is_sufficient()) return true;
+  if (count_cell_blocks() >= block_count)
+    tail_areas_.shrink_areas([&] { return free_space_.get_cell_block_count() >= block_count; });
+  return is_sufficient();
+}
+
 uint64_t BlockAllocator::count_cell_blocks() const {
   return free_space_.get_cell_block_count() + tail_areas_.get_block_count(BlockUse::kLog) +
          tail_areas_.get_block_count(BlockUse::kCell);
@@ -114,16 +125,25 @@ void BlockAllocator::allocate_runs(BlockUse use, uint64_t block_count, RunList& 
   if (use == BlockUse::kStray) {
     return free_space_.take_fewest_runs(block_count, runs, SpaceKind::kHoles, !may_strays_take_cells());
   }
-  // The cells that an older format has left unaligned become long holes.
-  const bool prefers_cells = use == BlockUse::kLog || has_spare_cell();
-  if (prefers_cells) tail_areas_.shrink_areas([&] { return free_space_.get_cell_block_count() >= block_count; });
-  free_space_.take_fewest_runs(block_count, runs, prefers_cells ? SpaceKind::kCells : SpaceKind::kHoles, prefers_cells);
+  // A run of the log from the map would leave the rest of its cell unused.
+  while (block_count > 0 && (use == BlockUse::kLog || free_space_.get_cell_block_count() < block_count)) {
+    const std::optional<BlockRun> run = tail_areas_.allocate_prefix(use, block_count);
+    if (!run) break;
+    runs.push_back(*run);
+    block_count -= run->block_count;
+  }
+  free_space_.take_fewest_runs(block_count, runs, SpaceKind::kCells, /*is_kind_required=*/true);
 }
 
 std::optional<BlockRun> BlockAllocator::allocate_inline_run(BlockUse use, uint64_t block_count) {
   if (const std::optional<BlockRun> run = tail_areas_.allocate_run(use, block_count)) return run;
   const uint64_t area_blocks = tail_areas_.get_max_run_blocks(use);
   if (area_blocks == 0) return std::nullopt;
+  // Two requests of at least one I/O unit cost as much as one.
+  constexpr uint64_t kUnitBlocks = kIoUnitBytes / kBlockBytes;
+  if (use == BlockUse::kLog && block_count >= 2 * kUnitBlocks && area_blocks >= kUnitBlocks) {
+    return tail_areas_.allocate_run(use, std::min(area_blocks, block_count - kUnitBlocks));
+  }
   // With a second request in either case, a tail slot is better, because it announces new areas.
   const uint64_t min_blocks = std::min(block_count, area_blocks + 2);
   const bool has_longer_run =
@@ -138,18 +158,20 @@ BlockAddress BlockAllocator::allocate_commit(std::span<const Segment> segments) 
   for (const Segment& segment : segments) {
     if (segment.address == kNoAddress) block_counts[static_cast<size_t>(segment.use)] += segment.block_count;
   }
-  BlockAddress tail_address = kNoAddress;
-  std::array<RunList, kBlockUseCount> runs_by_use;
-  for (size_t index = 0; index < kBlockUseCount; ++index) {
-    if (block_counts[index] == 0) continue;
-    const auto use = static_cast<BlockUse>(index);
-    const std::optional<BlockRun> inline_run =
-        tail_address == kNoAddress ? allocate_inline_run(use, block_counts[index]) : std::nullopt;
-    allocate_runs(use, block_counts[index] - (inline_run ? inline_run->block_count : 0), runs_by_use[index]);
-    if (!inline_run) continue;
-    runs_by_use[index].push_back(*inline_run);
-    tail_address = inline_run->get_end();
+  std::optional<BlockRun> inline_run;
+  BlockUse inline_use{};
+  for (const BlockUse use : {BlockUse::kLog, BlockUse::kStray, BlockUse::kCell}) {
+    const uint64_t block_count = block_counts[static_cast<size_t>(use)];
+    if (!inline_run && block_count > 0) inline_run = allocate_inline_run(inline_use = use, block_count);
   }
+  std::array<RunList, kBlockUseCount> runs_by_use;
+  for (const BlockUse use : {BlockUse::kCell, BlockUse::kLog, BlockUse::kStray}) {
+    const auto index = static_cast<size_t>(use);
+    const bool is_inline = inline_run && use == inline_use;
+    allocate_runs(use, block_counts[index] - (is_inline ? inline_run->block_count : 0), runs_by_use[index]);
+    if (is_inline) runs_by_use[index].push_back(*inline_run);
+  }
+  const BlockAddress tail_address = inline_run ? inline_run->get_end() : kNoAddress;
 
   std::array<size_t, kBlockUseCount> run_indices{};
   for (const auto& [write, block_count, use, address] : segments) {

@@ -32,6 +32,8 @@ class BlockAllocator {
 
   // Returns whether a commit can have `block_count` blocks.
   bool prepare_blocks(uint64_t block_count);
+  // The same for whole cells.
+  bool prepare_cells(uint64_t block_count);
   // Appends the runs of `segments` to their writes, after a successful prepare_blocks() for those without an address.
   // Returns the address for an inline tail, or kNoAddress if the commit needs a tail slot.
   BlockAddress allocate_commit(std::span<const Segment> segments);

@@ -11,6 +11,7 @@ struct CellLayout {
 
   // Whether most blocks are at their offset from `base`.
   [[nodiscard]] bool has_home() const { return 2 * home_block_count > data_block_count; }
+  [[nodiscard]] bool is_dense() const { return 2 * data_block_count > kCellBlocks; }
   [[nodiscard]] bool is_contiguous() const { return home_block_count == data_block_count; }
 
   ObjectId object_id;

@@ -13,9 +13,6 @@ constexpr Duration kPollInterval = 1s;
 constexpr uint64_t kCellsPerPause = 256;
 constexpr Duration kScanPause = 2ms;
 
-// A home for a sparser cell would mostly consist of holes.
-bool is_dense(const CellLayout& layout) { return 2 * layout.data_block_count > kCellBlocks; }
-
 }  // namespace
 
 Defragmenter::Defragmenter(Scheduler& scheduler, const BlockIndex& index, BlockAllocator& allocator,
@@ -57,8 +54,9 @@ Task<> Defragmenter::run_passes() {
 }
 
 Task<> Defragmenter::run_pass() {
+  // A new home for a sparse cell would mostly consist of holes.
   const auto needs_move = [&](const CellLayout& layout) {
-    return !layout.is_contiguous() && (is_dense(layout) || is_home_vacant(layout));
+    return !layout.is_contiguous() && (layout.is_dense() || is_home_vacant(layout));
   };
   IndexCursor cursor;
   while (const std::optional<CellLayout> layout = co_await find_cell(cursor, needs_move)) {
@@ -124,6 +122,7 @@ Task<> Defragmenter::gather_cell(const CellLayout& layout, std::optional<BlockAd
     if (!allocator_.is_vacant(cell_id, *base, offset)) continue;
     allocator_.take_vacant_block(cell_id, *base, offset);
     write_back_.move_blocks({&block, 1}, *base + offset);
+    ++stray_count_;  // A move may fail, so another pass follows one that has moved much.
   }
 }
 
@@ -146,7 +145,7 @@ Task<> Defragmenter::evacuate_zone(BlockRun zone) {
   const auto is_in_zone = [&](BlockAddress address) { return zone.contains({address, 1}); };
   const auto needs_move = [&](const CellLayout& layout) {
     // Otherwise a pass would undo its own work.
-    const bool is_settled = layout.is_contiguous() && (is_dense(layout) || free_space.is_cell_start(layout.base));
+    const bool is_settled = layout.is_contiguous() && (layout.is_dense() || free_space.is_cell_start(layout.base));
     return !is_settled && std::ranges::any_of(layout.addresses, is_in_zone);
   };
   IndexCursor cursor;

@@ -27,6 +27,7 @@ std::span<Change> take_adjacent_changes(std::span<Change>& changes) {
 
 BlockAddress WritePlanner::place_commit(std::span<Change> changes, uint64_t block_count) {
   segments_.clear();
+  cell_block_count_ = 0;
   while (!changes.empty()) {
     const std::span<Change> adjacent = take_adjacent_changes(changes);
     if (adjacent.front().data.empty()) continue;
@@ -44,12 +45,14 @@ BlockAddress WritePlanner::place_commit(std::span<Change> changes, uint64_t bloc
   return segments_.empty() ? kNoAddress : allocator_.allocate_commit(segments_);
 }
 
-BlockAddress WritePlanner::find_base(const CellLayout& layout) {
+BlockAddress WritePlanner::find_base(const CellLayout& layout, bool is_new_data) {
   const CellId cell_id{layout.object_id, layout.blocks.begin};
   if (!may_take_blocks_) return kNoAddress;
   if (const std::optional<BlockAddress> base = allocator_.find_reservation(cell_id)) return *base;
-  if (layout.has_home()) return layout.base;
-  const bool is_reserved = layout.data_block_count == 0 && allocator_.reserve_cell(cell_id);
+  if (layout.is_dense() || (layout.has_home() && allocator_.get_data_space().is_cell_start(layout.base))) {
+    return layout.has_home() ? layout.base : kNoAddress;
+  }
+  const bool is_reserved = is_new_data && allocator_.reserve_cell(cell_id);
   return is_reserved ? *allocator_.find_reservation(cell_id) : kNoAddress;
 }
 
@@ -57,18 +60,22 @@ Segment WritePlanner::plan_segment(Change& change, BlockRange blocks, BlockRange
   WriteRecord& write = get_write(change);
   const BlockRange cell = get_cell_blocks(blocks.begin);
   const CellId cell_id{write.object_id, cell.begin};
-  if (adjacent_blocks.intersect(cell) == cell) {
+  if (blocks.begin == cell.begin || adjacent_blocks.intersect(cell) != cell) {
+    takes_cell_ = adjacent_blocks.intersect(cell) == cell && allocator_.prepare_cells(cell_block_count_ + kCellBlocks);
+  }
+  if (takes_cell_) {
     allocator_.release_reservation(cell_id);
+    cell_block_count_ += blocks.size();
+    change.has_new_cells = true;
     return {&write, blocks.size(), BlockUse::kCell};
   }
   const Segment stray{&write, blocks.size(), BlockUse::kStray};
   const bool is_overwrite = has_previous_data(write, blocks);
-  const bool may_log = write_back_.may_log(is_overwrite);
-  const bool is_long = to_byte_count(adjacent_blocks.size()) >= kIoUnitBytes;
-  if ((!may_log && (is_overwrite || !is_long)) || !index_.is_loaded({write.object_id, blocks})) return stray;
+  const bool keeps_cell = is_overwrite ? write_back_.does_log_overwrites() : write_back_.does_place_new_data();
+  if (!keeps_cell || !index_.is_loaded({write.object_id, blocks})) return stray;
 
   const CellLayout layout(index_, write_back_.get_cache(), {write.object_id, blocks});
-  const BlockAddress base = find_base(layout);
+  const BlockAddress base = find_base(layout, !is_overwrite);
   std::bitset<kCellBlocks> is_vacant;
   std::optional<BlockAddress> common_base;
   for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
@@ -77,12 +84,15 @@ Segment WritePlanner::plan_segment(Change& change, BlockRange blocks, BlockRange
     const BlockAddress home = is_vacant[offset] ? base + offset : layout.addresses[offset];
     // A commit in flight has written the block for the first time, and has found its home.
     if (home == kNoAddress && has_previous_data(write, {index, index + 1})) continue;
-    if (home == kNoAddress || std::exchange(common_base, home - offset).value_or(home - offset) != home - offset)
-      return stray;
+    const bool is_scattered = std::exchange(common_base, home - offset).value_or(home - offset) != home - offset;
+    // One stray must not make others of the blocks that are at home.
+    if (home == kNoAddress || (is_scattered && !layout.has_home())) return stray;
   }
-  const bool is_direct = is_long && is_vacant.count() == blocks.size();
   // Without free cells the log takes holes, and then pays only if it keeps a cell contiguous.
-  if (!is_direct && (!may_log || (allocator_.count_cell_blocks() < kCellBlocks && !layout.has_home()))) return stray;
+  const bool may_log = write_back_.may_log() && (allocator_.count_cell_blocks() >= kCellBlocks || layout.has_home());
+  const bool is_long = to_byte_count(adjacent_blocks.size()) >= kIoUnitBytes;
+  const bool is_direct = (is_long || !may_log) && is_vacant.count() == blocks.size();
+  if (!is_direct && !may_log) return stray;
 
   for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
     const uint64_t offset = index - cell.begin;

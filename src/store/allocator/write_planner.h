@@ -8,8 +8,9 @@ namespace fedpool::store {
 
 // Decides where the data of a commit goes, so that each cell of an object stays contiguous. Performs no I/O.
 //
-//  - A write of a whole cell takes a free cell.
-//  - A write of one I/O unit or more whose place in its cell is vacant goes there directly.
+//  - A write of a whole cell takes a free cell, if there is one.
+//  - A write of one I/O unit or more whose place in its cell is vacant goes there directly, and so does a shorter one
+//    while the log is full.
 //  - Any other goes to the log, and the WriteBackCache later returns it to its home.
 //  - It becomes a stray instead if it has no contiguous home, or if the WriteBackController declines it.
 class WritePlanner {
@@ -27,12 +28,14 @@ class WritePlanner {
   // `adjacent_blocks` are those of all writes that continue each other, and include `blocks`.
   Segment plan_segment(Change& change, BlockRange blocks, BlockRange adjacent_blocks);
   // Returns the device cell whose vacant blocks `layout` may take, or kNoAddress.
-  BlockAddress find_base(const CellLayout& layout);
+  BlockAddress find_base(const CellLayout& layout, bool is_new_data);
 
   const BlockIndex& index_;
   BlockAllocator& allocator_;
   const WriteBackController& write_back_;
-  bool may_take_blocks_ = false;  // Besides those of the commit.
+  bool may_take_blocks_ = false;   // Besides those of the commit.
+  bool takes_cell_ = false;        // The latest segment, and the others in its cell.
+  uint64_t cell_block_count_ = 0;  // Of the commit so far.
   uint64_t stray_count_ = 0;
   std::vector<Segment> segments_;  // Reused to avoid allocations.
 };

@@ -58,9 +58,32 @@ std::optional<BlockRun> TailAreas::allocate_run(BlockUse use, uint64_t block_cou
   }
   if (best == nullptr) return std::nullopt;
   best->is_pinned = true;
-  best->announced_blocks -= block_count;
-  block_counts_[static_cast<size_t>(use)] -= block_count;
-  return best->run.remove_prefix(block_count);
+  return take_prefix(*best, block_count);
+}
+
+std::optional<BlockRun> TailAreas::allocate_prefix(BlockUse use, uint64_t max_blocks) {
+  // The areas that are least useful for a tail go first.
+  const auto get_rank = [&](const Area& area) {
+    return std::tuple(area.is_pinned || area.use != use, area.run.block_count < max_blocks, area.announced_blocks);
+  };
+  const auto area = std::ranges::min_element(areas_, {}, get_rank);
+  if (area == areas_.end() || std::get<0>(get_rank(*area))) return std::nullopt;
+  const BlockRun run = take_prefix(*area, max_blocks);
+  if (area->run.block_count == 0) areas_.erase(area);
+  return run;
+}
+
+BlockRun TailAreas::take_prefix(Area& area, uint64_t max_blocks) {
+  const BlockRun prefix = area.run.remove_prefix(max_blocks);
+  area.announced_blocks -= std::min(area.announced_blocks, prefix.block_count);
+  block_counts_[static_cast<size_t>(area.use)] -= prefix.block_count;
+  return prefix;
+}
+
+uint64_t TailAreas::count_unpinned_blocks(BlockUse use) const {
+  uint64_t block_count = 0;
+  for (const Area& area : areas_) block_count += !area.is_pinned && area.use == use ? area.run.block_count : 0;
+  return block_count;
 }
 
 void TailAreas::unpin_tail(BlockAddress tail_address) {
@@ -72,7 +95,8 @@ void TailAreas::unpin_tail(BlockAddress tail_address) {
 uint64_t TailAreas::get_max_run_blocks(BlockUse use) const {
   uint64_t block_count = 0;
   for (const Area& area : areas_) {
-    if (!area.is_pinned && area.use == use) block_count = std::max(block_count, area.announced_blocks - 1);
+    if (!area.is_pinned && area.use == use && area.announced_blocks > 0)
+      block_count = std::max(block_count, area.announced_blocks - 1);
   }
   return use == BlockUse::kCell ? block_count / kCellBlocks * kCellBlocks : block_count;
 }

@@ -26,6 +26,8 @@ class TailAreas {
 
   // Allocates `block_count` blocks, and pins the block after them for the tail.
   std::optional<BlockRun> allocate_run(BlockUse use, uint64_t block_count);
+  // Allocates up to `max_blocks` without a tail.
+  std::optional<BlockRun> allocate_prefix(BlockUse use, uint64_t max_blocks);
   void unpin_tail(BlockAddress tail_address);
   // Returns the largest `block_count` for which allocate_run() succeeds, or 0.
   [[nodiscard]] uint64_t get_max_run_blocks(BlockUse use) const;
@@ -35,6 +37,7 @@ class TailAreas {
   // Gives up areas until `is_sufficient`, if possible.
   void shrink_areas(absl::FunctionRef<bool()> is_sufficient);
   [[nodiscard]] std::vector<BlockRun> list_areas() const;
+  [[nodiscard]] uint64_t count_unpinned_blocks(BlockUse use) const;
   [[nodiscard]] uint64_t get_block_count(BlockUse use) const { return block_counts_[static_cast<size_t>(use)]; }
 
  private:
@@ -48,6 +51,7 @@ class TailAreas {
 
   [[nodiscard]] bool is_recent(BlockUse use) const { return renewal_credits_[static_cast<size_t>(use)] > 0; }
   void add_area(BlockRun free_run, BlockUse use);
+  BlockRun take_prefix(Area& area, uint64_t max_blocks);
   void add_cell_areas(BlockUse use);
   void add_stray_areas(bool may_take_cells);
   void release_areas(absl::FunctionRef<bool(const Area&)> should_release);

@@ -14,7 +14,7 @@ constexpr double kMinMultiBlockShare = 0.05;
 constexpr double kShareSmoothing = 1.0 / 256;
 // However small the log is, so many blocks may await the release of the versions that they have replaced.
 constexpr size_t kMinAwaitingBlocks = 512;
-constexpr uint64_t kDeviceBlocksPerCachedBlock = 16;
+constexpr uint64_t kDeviceBlocksPerCachedBlock = 14;
 // One more write-back runs concurrently for this many blocks above the target.
 constexpr size_t kExcessBlocksPerWriteBack = 16;
 constexpr size_t kMaxExcessBlocks = 512;
@@ -57,9 +57,9 @@ bool WriteBackController::may_log() const {
   return does_log_overwrites() || cache_.get_home_count() < get_limit_blocks();
 }
 
-// The log thus takes at most about half of the cells that it could have.
+// The log thus takes at most about two thirds of the cells that it could have.
 size_t WriteBackController::get_limit_blocks() const {
-  return std::min(memory_blocks_, std::max(allocator_.count_cell_blocks(), kCellBlocks));
+  return std::min(memory_blocks_, 2 * allocator_.count_cell_blocks() + kCellBlocks);
 }
 
 bool WriteBackController::can_move_blocks() const { return cache_.get_waiting_move_count() < kMaxWaitingMoves; }
@@ -95,8 +95,7 @@ void WriteBackController::check_idleness() {
 }
 
 WriteBackCache::Eviction WriteBackController::get_paced_eviction() const {
-  const size_t limit_blocks = get_limit_blocks();
-  const size_t max_blocks = limit_blocks - limit_blocks / kHeadroomDivisor + paced_count_ * kExcessBlocksPerWriteBack;
+  const size_t max_blocks = std::min(memory_blocks_ - memory_blocks_ / kHeadroomDivisor, allocator_.count_cell_blocks() / 2) + paced_count_ * kExcessBlocksPerWriteBack;
   return {.max_blocks = is_draining_ && paced_count_ == 0 ? 0 : max_blocks, .includes_moves = true};
 }
 

@@ -5,13 +5,15 @@
 namespace fedpool::store {
 namespace {
 
-// The log keeps this part of the device, within kMaxLogBlocks and half of the free space.
+// The log keeps this part of the device, but less if the free space has few holes that could become cells.
 constexpr uint64_t kLogDivisor = 64;
+constexpr uint64_t kHolesPerLogBlock = 2;
+constexpr uint64_t kMinLogBlocks = 2 * kCellBlocks;
 constexpr uint64_t kMaxLogBlocks = 32768;
 // With this share of the device free, strays may take cells however few are left.
 constexpr double kAmpleFreeShare = 0.45;
 constexpr uint64_t kReservationMemoryBytes = 64;
-// When strays find no run for their tail, reservations yield about as many as one renewal needs.
+// When overwrites find no run for their tail, reservations yield about as many as one renewal needs.
 constexpr int kYieldedReservations = 8;
 
 void append_run(BlockRun run, RunList& runs) {
@@ -59,9 +61,7 @@ uint64_t BlockAllocator::count_cell_blocks() const {
 }
 
 bool BlockAllocator::has_spare_cell() const {
-  const uint64_t free_blocks = count_cell_blocks() + free_space_.get_hole_count();
-  return count_cell_blocks() >=
-         kCellBlocks + std::min({geometry_.data.block_count / kLogDivisor, kMaxLogBlocks, free_blocks / 2});
+  return count_cell_blocks() >= kMinLogBlocks + std::min({geometry_.data.block_count / kLogDivisor, kMaxLogBlocks, free_space_.get_hole_count() / kHolesPerLogBlock});
 }
 
 bool BlockAllocator::may_strays_take_cells() const {
@@ -186,8 +186,8 @@ BlockAddress BlockAllocator::allocate_commit(std::span<const Segment> segments) 
     }
   }
 
-  const bool lacks_stray_runs =
-      tail_address == kNoAddress && block_counts[static_cast<size_t>(BlockUse::kStray)] > 0 && !may_strays_take_cells();
+  const auto is_stray_overwrite = [](const Segment& segment) { return segment.use == BlockUse::kStray && !segment.write->previous.empty(); };
+  const bool lacks_stray_runs = !inline_run && !may_strays_take_cells() && std::ranges::any_of(segments, is_stray_overwrite);
   for (int count = 0; count < kYieldedReservations && (lacks_stray_runs || !has_spare_cell()); ++count)
     sweep_reservation(lacks_stray_runs);
   return tail_address;

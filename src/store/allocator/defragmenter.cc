@@ -69,6 +69,7 @@ Task<> Defragmenter::run_pass() {
       cursor.block_index = layout->blocks.begin;
     }
   }
+  if (write_back_.does_log_overwrites()) co_await make_spare_cell();
 }
 
 Task<std::optional<CellLayout>> Defragmenter::find_cell(IndexCursor& cursor,

@@ -36,8 +36,9 @@ BlockAddress WritePlanner::place_commit(std::span<Change> changes, uint64_t bloc
       for (BlockRange remainder = get_write(change).blocks; !remainder.empty();) {
         const BlockRange blocks = remainder.intersect(get_cell_blocks(remainder.begin));
         may_take_blocks_ = allocator_.get_data_space().get_free_block_count() >= block_count + kCellBlocks;
-        segments_.push_back(plan_segment(change, blocks, adjacent_blocks));
-        if (segments_.back().use == BlockUse::kStray) stray_count_ += blocks.size();
+        const std::optional<Segment> segment = plan_segment(change, blocks, adjacent_blocks);
+        segments_.push_back(segment.value_or(Segment{&get_write(change), blocks.size(), BlockUse::kStray}));
+        if (!segment) stray_count_ += blocks.size();
         remainder.begin = blocks.end;
       }
     }
@@ -56,7 +57,7 @@ BlockAddress WritePlanner::find_base(const CellLayout& layout, bool is_new_data)
   return is_reserved ? *allocator_.find_reservation(cell_id) : kNoAddress;
 }
 
-Segment WritePlanner::plan_segment(Change& change, BlockRange blocks, BlockRange adjacent_blocks) {
+std::optional<Segment> WritePlanner::plan_segment(Change& change, BlockRange blocks, BlockRange adjacent_blocks) {
   WriteRecord& write = get_write(change);
   const BlockRange cell = get_cell_blocks(blocks.begin);
   const CellId cell_id{write.object_id, cell.begin};
@@ -67,12 +68,11 @@ Segment WritePlanner::plan_segment(Change& change, BlockRange blocks, BlockRange
     allocator_.release_reservation(cell_id);
     cell_block_count_ += blocks.size();
     change.has_new_cells = true;
-    return {&write, blocks.size(), BlockUse::kCell};
+    return Segment{&write, blocks.size(), BlockUse::kCell};
   }
-  const Segment stray{&write, blocks.size(), BlockUse::kStray};
   const bool is_overwrite = has_previous_data(write, blocks);
   const bool keeps_cell = is_overwrite ? write_back_.does_log_overwrites() : write_back_.does_place_new_data();
-  if (!keeps_cell || !index_.is_loaded({write.object_id, blocks})) return stray;
+  if (!keeps_cell || !index_.is_loaded({write.object_id, blocks})) return std::nullopt;
 
   const CellLayout layout(index_, write_back_.get_cache(), {write.object_id, blocks});
   const BlockAddress base = find_base(layout, !is_overwrite);
@@ -86,22 +86,23 @@ Segment WritePlanner::plan_segment(Change& change, BlockRange blocks, BlockRange
     if (home == kNoAddress && has_previous_data(write, {index, index + 1})) continue;
     const bool is_scattered = std::exchange(common_base, home - offset).value_or(home - offset) != home - offset;
     // One stray must not make others of the blocks that are at home.
-    if (home == kNoAddress || (is_scattered && !layout.has_home())) return stray;
+    if (home == kNoAddress || (is_scattered && !layout.has_home())) return std::nullopt;
   }
   // Without free cells the log takes holes, and then pays only if it keeps a cell contiguous.
-  const bool may_log = write_back_.may_log() && (allocator_.count_cell_blocks() >= kCellBlocks || layout.has_home());
+  const bool has_log = allocator_.count_cell_blocks() >= kCellBlocks;
+  const bool may_log = write_back_.may_log() && (has_log || layout.has_home());
   const bool is_long = to_byte_count(adjacent_blocks.size()) >= kIoUnitBytes;
   const bool is_direct = (is_long || !may_log) && is_vacant.count() == blocks.size();
-  if (!is_direct && !may_log) return stray;
+  if (!is_direct && !may_log) return std::nullopt;
 
   for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
     const uint64_t offset = index - cell.begin;
     if (is_vacant[offset]) allocator_.take_vacant_block(cell_id, base, offset);
     if (!is_direct) change.logged_blocks.push_back({index, is_vacant[offset] ? base + offset : kNoAddress});
   }
-  if (!is_direct) return {&write, blocks.size(), BlockUse::kLog};
+  if (!is_direct) return Segment{&write, blocks.size(), has_log ? BlockUse::kLog : BlockUse::kStray};
   FEDPOOL_COVER("store.written_in_place");
-  return {&write, blocks.size(), BlockUse::kCell, base + blocks.begin - cell.begin};
+  return Segment{&write, blocks.size(), BlockUse::kCell, base + blocks.begin - cell.begin};
 }
 
 }  // namespace fedpool::store

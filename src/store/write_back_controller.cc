@@ -54,7 +54,7 @@ bool WriteBackController::does_place_new_data() const {
 }
 
 bool WriteBackController::may_log() const {
-  return does_log_overwrites() || cache_.get_home_count() < get_limit_blocks();
+  return does_log_overwrites() || cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_cell_blocks());
 }
 
 // The log thus takes at most about two thirds of the cells that it could have.
@@ -95,7 +95,9 @@ void WriteBackController::check_idleness() {
 }
 
 WriteBackCache::Eviction WriteBackController::get_paced_eviction() const {
-  const size_t max_blocks = std::min(memory_blocks_ - memory_blocks_ / kHeadroomDivisor, allocator_.count_cell_blocks() / 2) + paced_count_ * kExcessBlocksPerWriteBack;
+  const size_t max_blocks =
+      std::min(memory_blocks_ - memory_blocks_ / kHeadroomDivisor, allocator_.count_cell_blocks() / 2) +
+      paced_count_ * kExcessBlocksPerWriteBack;
   return {.max_blocks = is_draining_ && paced_count_ == 0 ? 0 : max_blocks, .includes_moves = true};
 }
 

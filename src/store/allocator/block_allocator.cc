@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kLogDivisor = 64;
 constexpr uint64_t kHolesPerLogBlock = 2;
 constexpr uint64_t kMinLogBlocks = 2 * kCellBlocks;
+// Reservations may reduce it to this part, because each that fails makes strays.
+constexpr uint64_t kMinLogDivisor = 1024;
 constexpr uint64_t kMaxLogBlocks = 32768;
 // With this share of the device free, strays may take cells however few are left.
 constexpr double kAmpleFreeShare = 0.45;
@@ -61,7 +63,8 @@ uint64_t BlockAllocator::count_cell_blocks() const {
 }
 
 bool BlockAllocator::has_spare_cell() const {
-  return count_cell_blocks() >= kMinLogBlocks + std::min({geometry_.data.block_count / kLogDivisor, kMaxLogBlocks, free_space_.get_hole_count() / kHolesPerLogBlock});
+  return count_cell_blocks() >= kMinLogBlocks + std::min({geometry_.data.block_count / kLogDivisor, kMaxLogBlocks,
+                                                          free_space_.get_hole_count() / kHolesPerLogBlock});
 }
 
 bool BlockAllocator::may_strays_take_cells() const {
@@ -70,7 +73,8 @@ bool BlockAllocator::may_strays_take_cells() const {
 }
 
 bool BlockAllocator::reserve_cell(CellId cell_id) {
-  if (!has_spare_cell()) return false;
+  if (count_cell_blocks() < kMinLogBlocks + std::min(geometry_.data.block_count / kMinLogDivisor, kMaxLogBlocks))
+    return false;
   tail_areas_.shrink_areas([&] { return free_space_.get_cell_block_count() >= kCellBlocks; });
   const std::optional<BlockRun> run = free_space_.find_shortest_run(SpaceKind::kCells, kCellBlocks);
   if (!run) return false;
@@ -186,8 +190,11 @@ BlockAddress BlockAllocator::allocate_commit(std::span<const Segment> segments) 
     }
   }
 
-  const auto is_stray_overwrite = [](const Segment& segment) { return segment.use == BlockUse::kStray && !segment.write->previous.empty(); };
-  const bool lacks_stray_runs = !inline_run && !may_strays_take_cells() && std::ranges::any_of(segments, is_stray_overwrite);
+  const auto is_stray_overwrite = [](const Segment& segment) {
+    return segment.use == BlockUse::kStray && !segment.write->previous.empty();
+  };
+  const bool lacks_stray_runs =
+      !inline_run && !may_strays_take_cells() && std::ranges::any_of(segments, is_stray_overwrite);
   for (int count = 0; count < kYieldedReservations && (lacks_stray_runs || !has_spare_cell()); ++count)
     sweep_reservation(lacks_stray_runs);
   return tail_address;

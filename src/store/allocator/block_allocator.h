@@ -42,7 +42,7 @@ class BlockAllocator {
 
   // Whether a free cell is left beside those that the log needs.
   [[nodiscard]] bool has_spare_cell() const;
-  // Reserves a spare cell, if there is one, in place of the reservation that `cell_id` has.
+  // Reserves a free cell, unless the log needs the last ones, in place of the reservation that `cell_id` has.
   bool reserve_cell(CellId cell_id);
   void release_reservation(CellId cell_id);
   [[nodiscard]] std::optional<BlockAddress> find_reservation(CellId cell_id) const;

@@ -25,7 +25,8 @@ class WritePlanner {
   uint64_t take_stray_count() { return std::exchange(stray_count_, 0); }
 
  private:
-  // `adjacent_blocks` are those of all writes that continue each other, and include `blocks`. Returns nullopt for strays.
+  // `adjacent_blocks` are those of all writes that continue each other, and include `blocks`. Returns nullopt for
+  // strays.
   std::optional<Segment> plan_segment(Change& change, BlockRange blocks, BlockRange adjacent_blocks);
   // Returns the device cell whose vacant blocks `layout` may take, or kNoAddress.
   BlockAddress find_base(const CellLayout& layout, bool is_new_data);

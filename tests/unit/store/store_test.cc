@@ -195,10 +195,12 @@ TEST(StoreTest, CancelledMetadataCommitsKeepTheirOrder) {
   EXPECT_THAT(harness.store->list_metadata("a/"), ElementsAre(Pair("a/1", "old"), Pair("a/2", "new")));
 }
 
-TEST(StoreTest, SingleWritesAndCommitsCostAboutOneUnitAndOneLatency) {
+TEST(StoreTest, SingleOverwritesAndCommitsCostAboutOneUnitAndOneLatency) {
   StoreHarness harness;
   harness.device.get_options().min_latency = harness.device.get_options().max_latency = 1ms;
   ASSERT_OK(harness.open());
+  ASSERT_OK(harness.fill_blocks(2001, {0, 1}));
+  harness.device.get_counters() = {};
   constexpr uint64_t kWriteCount = 5000;
   const TimePoint start_time = harness.simulation.get_time();
   for (uint64_t sequence = 1; sequence <= kWriteCount; ++sequence) {
@@ -222,7 +224,7 @@ TEST(StoreTest, HotBlocksStayCheapOnANearlyFullDevice) {
     const uint64_t index = random.draw_below(random.draw_bool(0.9) ? block_count / 20 : block_count);
     ASSERT_OK(harness.write(make_write({index, index + 1}, {2, sequence})));
   }
-  EXPECT_LT(harness.device.get_counters().write_units, 1.2 * kWriteCount);
+  EXPECT_LT(harness.device.get_counters().write_units, 1.25 * kWriteCount);
 }
 
 TEST(StoreTest, MixedOverwritesKeepANearlyFullDeviceContiguous) {

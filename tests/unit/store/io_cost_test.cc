@@ -1,0 +1,120 @@
+#include "store/io_cost.h"
+
+#include <numeric>
+
+#include "base/test_hooks.h"
+#include "runtime/parallel.h"
+#include "unit/store/store_harness.h"
+
+namespace fedpool::store {
+namespace {
+
+enum class History { kFresh, kAged, kFragmented };
+// A busy device has at least so many small writes in a commit.
+constexpr uint64_t kBatchWrites = 3;
+
+// Writes are reversible and released by the next batch, like those of a replica.
+class CostHarness : public StoreHarness {
+ public:
+  CostHarness(uint64_t fill_percent, History history) {
+    EXPECT_OK(open({.uses_write_back = history != History::kFragmented}));
+    block_count_ = round_up(store->get_capacity_bytes() / kBlockBytes * fill_percent / 100, kCellBlocks);
+    if (history == History::kFresh) {
+      EXPECT_OK(fill_blocks(block_count_, {1, 1}));
+      return;
+    }
+    std::vector<uint64_t> order(block_count_);
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, simulation.get_random());
+    for (const uint64_t index : order) EXPECT_OK(write(make_write({index, index + 1}, {1, 1})));
+    for (const uint64_t size : {1, 4, 16, 7, 1}) measure_writes(size, block_count_ / size / 4, /*batch_writes=*/2);
+    if (history == History::kAged) return;
+    EXPECT_OK(restart());
+    // The device converges while it has a load.
+    for (int second = 0; second < 300; ++second) {
+      measure_writes(1 + second % 4, 30, kBatchWrites);
+      simulation.advance_time(1s);
+    }
+  }
+
+  // Returns the units per write.
+  double measure_writes(uint64_t size, uint64_t write_count, uint64_t batch_writes, uint64_t alignment = 1) {
+    device.get_counters() = {};
+    for (uint64_t count = 0; count < write_count; count += batch_writes) {
+      const Version watermark = version_;
+      simulation.run_task(run_in_parallel(process, batch_writes, batch_writes, [&](size_t /*index*/) -> Task<> {
+        ++version_.sequence;
+        BlockWrite block_write = make_write(draw_range(size, alignment), version_);
+        block_write.is_reversible = true;
+        if (!retains_versions) block_write.watermark = watermark;
+        EXPECT_OK(co_await store->write_blocks(block_write));
+      }));
+    }
+    return (device.get_counters().write_units + device.get_counters().read_units) / round_up(write_count, batch_writes);
+  }
+
+  // Returns the units per read, without the help of the cache.
+  double measure_reads(uint64_t size) {
+    constexpr int kReadCount = 1000;
+    simulation.advance_time(5s);
+    device.get_counters() = {};
+    for (int count = 0; count < kReadCount; ++count) EXPECT_OK(read(draw_range(size, 1)));
+    return device.get_counters().read_units / kReadCount;
+  }
+
+  // Makes the present versions those of an earlier epoch, which no later watermark releases.
+  void start_epoch() { version_ = {version_.epoch + 1, 0}; }
+
+  bool retains_versions = false;
+
+ private:
+  BlockRange draw_range(uint64_t size, uint64_t alignment) {
+    const uint64_t begin = simulation.get_random().draw_below((block_count_ - size) / alignment) * alignment;
+    return {begin, begin + size};
+  }
+
+  uint64_t block_count_;
+  Version version_{2, 0};
+};
+
+void expect_write_bounds(CostHarness& harness) {
+  for (const uint64_t size : {1, 2, 4, 8, 16, 64}) {
+    const double bound = bound_write_units(to_byte_count(size));
+    const uint64_t write_count = 12000 / (size + 1);
+    EXPECT_LE(harness.measure_writes(size, write_count, kBatchWrites), bound) << "size=" << size;
+    EXPECT_LE(harness.measure_writes(size, write_count, 1), bound + kUnbatchedWriteUnits) << "size=" << size;
+  }
+}
+
+class StoreCostTest : public testing::TestWithParam<std::tuple<uint64_t, History>> {};
+
+TEST_P(StoreCostTest, StaysWithinItsBounds) {
+  const auto [fill_percent, history] = GetParam();
+  CostHarness harness(fill_percent, history);
+  expect_write_bounds(harness);
+  EXPECT_LE(harness.measure_writes(kCellBlocks, 2000, 2, kCellBlocks), 1.15 * 4);
+  for (const uint64_t size : {1, 4, 16}) {
+    const bool keeps_cells = fill_percent > 55;
+    EXPECT_LE(harness.measure_reads(size), keeps_cells ? bound_read_units(to_byte_count(size)) : size)
+        << "size=" << size;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FillsAndAges, StoreCostTest,
+                         testing::Combine(testing::Values(50, 60, 87, 95),
+                                          testing::Values(History::kFresh, History::kAged, History::kFragmented)));
+
+TEST(StoreCostTest, RetainedBlocksStayWhereTheyAreWithinTheWriteBounds) {
+  uint64_t& replaced_count = test_hooks::get_coverage_counts().at("store.retained_home_replaced") = 0;
+  CostHarness harness(80, History::kAged);
+  harness.retains_versions = true;
+  EXPECT_LE(harness.measure_writes(4, 300, kBatchWrites), bound_write_units(kIoUnitBytes));
+  harness.retains_versions = false;
+  harness.start_epoch();
+  expect_write_bounds(harness);
+  EXPECT_GT(replaced_count, 0);
+  EXPECT_GT(harness.store->get_usage(kObject.grant_id).retained_bytes, to_byte_count(1100));
+}
+
+}  // namespace
+}  // namespace fedpool::store

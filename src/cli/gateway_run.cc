@@ -74,7 +74,9 @@ struct NbdService {
                                    .gateway_usage = limits.gateway_usage,
                                    .usage_by_pool = limits.usage_by_pool,
                                    .serial_poll_duration = session.arguments.get_duration("--serial-poll"),
-                                   .route_export = std::move(route_export)})) {}
+                                   .route_export = std::move(route_export)})) {
+    session.runtime.enable_clock_cache();
+  }
 
   directory::DirectoryClient directory;
   std::unique_ptr<client::VolumeCatalog> catalog;

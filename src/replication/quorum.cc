@@ -133,7 +133,7 @@ bool ShardQuorum::is_read_quorum(MemberSet members, MemberSet current) const {
 
 bool ShardQuorum::is_write_quorum(MemberSet members) const {
   const MemberSet counted = FEDPOOL_PLANTED_BUG("count_leaving_replica") ? members : members & copy_holders_;
-  return count_racks(counted) >= required_copies_ && is_majority(members);
+  return counted.count() >= required_copies_ && count_racks(counted) >= required_copies_ && is_majority(members);
 }
 
 bool ShardQuorum::is_sync_quorum(MemberSet current) const { return has_majority(current, voters_); }

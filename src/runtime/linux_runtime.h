@@ -41,6 +41,9 @@ class LinuxRuntime : public Runtime {
 
   virtual Task<> wait_until_readable(int descriptor) = 0;
 
+  // From now on, get_time() reads the clock about once per event. Only for a thread whose callbacks never block.
+  virtual void enable_clock_cache() = 0;
+
   // Runs the event loop until `task` completes. Not reentrant.
   virtual void run(Task<> task) = 0;
 

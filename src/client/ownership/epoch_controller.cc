@@ -52,7 +52,7 @@ Task<Result<EpochController::Admission>> EpochController::admit_request(TimePoin
     if (!co_await epoch_opened_.wait_until(state_.locator.get_route()->get_check_time(deadline))) continue;
     if (absl::IsNotFound(last_failure_)) co_return last_failure_;
   }
-  co_return Admission{ownership_, ScopedIncrement(active_count_, &requests_finished_)};
+  co_return start_request();
 }
 
 ScopedIncrement EpochController::extend_epoch() {

@@ -22,6 +22,9 @@ class EpochController {
   // Fails with kDeadlineExceeded, or with kNotFound if the volume or the pool is deleted. Each call checks anew.
   // With `will_extend`, the caller calls extend_epoch() after its admission.
   Task<Result<Admission>> admit_request(TimePoint deadline, bool is_write = false, bool will_extend = false);
+  // Whether admit_request() would not wait. start_request() then replaces it.
+  [[nodiscard]] bool can_start_request() const { return has_open_epoch() && !is_release_requested_; }
+  Admission start_request() { return {ownership_, ScopedIncrement(active_count_, &requests_finished_)}; }
   // Requires an admission. While the result exists, no timeout of this gateway or another ends the epoch.
   [[nodiscard]] ScopedIncrement extend_epoch();
 

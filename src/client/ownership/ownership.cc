@@ -55,7 +55,7 @@ void Ownership::end_epoch() {
   if (std::exchange(has_ended_, true)) return;
   if (has_full_member_) record_committed_versions();
   send_watermark();
-  for (Wakeup& wakeup : wakeups_) wakeup.notify_all();
+  for (EpochWaiter& waiter : waiters_) waiter.post_step();
   state_.changed.notify_all();
 }
 
@@ -165,7 +165,7 @@ void Ownership::advance_watermark() {
   state_.commit_state.advance_watermark(
       {epoch_, uncommitted_writes_.empty() ? last_sequence_ : uncommitted_writes_.front().version.sequence - 1});
   if (!uncommitted_writes_.empty() && uncommitted_writes_.front().became_oldest != nullptr) {
-    uncommitted_writes_.front().became_oldest->notify_all();
+    uncommitted_writes_.front().became_oldest->post_step();
   }
   if (has_tail_capacity()) watermark_advanced_.notify_all();
 }

@@ -33,11 +33,25 @@ struct OwnerState {
   std::vector<VersionRange> committed_versions;
 };
 
+class Ownership;
+
+// Waits for replies, and for the end of an epoch.
+class EpochWaiter : public ListHook {
+ public:
+  explicit EpochWaiter(Ownership& ownership);
+  virtual ~EpochWaiter() = default;
+
+  // Makes the waiter examine its state again, from the event loop.
+  virtual void post_step() = 0;
+  // The same, but perhaps at once. That may destroy the waiter and whatever its request owns.
+  virtual void run_step() { post_step(); }
+};
+
 // A write that has a version and no write quorum yet.
 struct UncommittedWrite : ListHook {
   Version version;
-  bool is_readable = false;            // A majority has it, and a write quorum is not expected soon.
-  Condition* became_oldest = nullptr;  // If set, notified when the watermark is just below `version`.
+  bool is_readable = false;              // A majority has it, and a write quorum is not expected soon.
+  EpochWaiter* became_oldest = nullptr;  // If set, woken when the watermark is just below `version`.
 };
 
 // One epoch of a gateway, from the start of its fence. Once it has ended, its requests fail with kCancelled and must be
@@ -45,8 +59,9 @@ struct UncommittedWrite : ListHook {
 class Ownership : private RouteListener {
  public:
   // A condition that is also notified when the epoch ends.
-  struct Wakeup : ListHook, Condition {
-    explicit Wakeup(Ownership& ownership) : Condition(ownership.get_runtime()) { ownership.wakeups_.push_back(*this); }
+  struct Wakeup final : EpochWaiter, Condition {
+    explicit Wakeup(Ownership& ownership) : EpochWaiter(ownership), Condition(ownership.get_runtime()) {}
+    void post_step() override { notify_all(); }
   };
 
   // Proposes the next epoch under the latest config.
@@ -125,6 +140,8 @@ class Ownership : private RouteListener {
   Condition& get_readable_condition() { return became_readable_; }
 
  private:
+  friend EpochWaiter;
+
   void handle_route_change() override { end_epoch(); }
   [[nodiscard]] uint64_t get_tail_length() const {
     return uncommitted_writes_.empty() ? 0 : last_sequence_ + 1 - uncommitted_writes_.front().version.sequence;
@@ -153,11 +170,13 @@ class Ownership : private RouteListener {
   MemberSet unreleased_members_;
   Timer watermark_timer_{get_runtime(), [this] { send_watermark(); }};
   IntrusiveList<UncommittedWrite> uncommitted_writes_;
-  IntrusiveList<Wakeup> wakeups_;
+  IntrusiveList<EpochWaiter> waiters_;
   Wakeup became_readable_{*this};
   Wakeup watermark_advanced_{*this};
   Wakeup uninformed_member_replied_{*this};
 };
+
+inline EpochWaiter::EpochWaiter(Ownership& ownership) { ownership.waiters_.push_back(*this); }
 
 using OwnershipPtr = std::shared_ptr<Ownership>;
 

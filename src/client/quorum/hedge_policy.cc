@@ -27,6 +27,7 @@ constexpr int kSaturationDivisor = 8;
 
 void HedgePolicy::set_target_latency(Duration p99) {
   hedge_delay_ = std::clamp(from_seconds(to_seconds(p99) * kHedgeDelayShare), kMinHedgeDelay, kMaxHedgeDelay);
+  min_hedge_delay_ = from_seconds(kMinDelayFraction * to_seconds(hedge_delay_));
 }
 
 Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestOptions& options) const {
@@ -40,8 +41,7 @@ Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestO
         std::max(latency, std::min(latencies.get_p95(), std::max(highest_p95, kMaxTailRatio * latencies.get_median())));
     highest_p95 = std::max(highest_p95, latencies.get_p95());
   }
-  return from_seconds(std::clamp(to_seconds(latency) * options.io_units, kMinDelayFraction * to_seconds(hedge_delay_),
-                                 to_seconds(hedge_delay_)));
+  return std::clamp(std::chrono::duration_cast<Duration>(latency * options.io_units), min_hedge_delay_, hedge_delay_);
 }
 
 MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,

@@ -21,6 +21,7 @@ class HedgePolicy {
   void set_target_latency(Duration p99);
   // Returns how long a request waits at most for a member before it is hedged.
   [[nodiscard]] Duration get_hedge_delay() const { return hedge_delay_; }
+  [[nodiscard]] Duration get_min_hedge_delay() const { return min_hedge_delay_; }
   // Returns that time for one request. It is shorter if the replicas nearly always answer sooner.
   [[nodiscard]] Duration choose_hedge_delay(const ShardRoute& route, const RequestOptions& options) const;
 
@@ -36,12 +37,14 @@ class HedgePolicy {
 
  private:
   Duration hedge_delay_{};
+  Duration min_hedge_delay_{};
   double hedge_credit_ = 0;
 };
 
 // The times at which one request hedges and retries: after the hedge delay, and then at growing intervals.
 class HedgeTimer {
  public:
+  // The references must outlive this object.
   HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRoute& route, const RequestOptions& options);
 
   [[nodiscard]] TimePoint get_next_time() const {
@@ -62,7 +65,7 @@ class HedgeTimer {
   Scheduler& scheduler_;
   HedgePolicy& policy_;
   const ShardRoute& route_;
-  RequestOptions options_;
+  const RequestOptions& options_;
   Duration delay_;
   TimePoint start_time_;
   TimePoint next_time_;

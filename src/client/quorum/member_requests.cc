@@ -11,9 +11,9 @@ constexpr Duration kMaxTimedSendDelay = 100us;
 }  // namespace
 
 MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type, BlockRange blocks,
-                               const RequestOptions& options, Condition& wakeup, ReplyObserver* observer)
+                               const RequestOptions& options, EpochWaiter& waiter, ReplyObserver* observer)
     : ownership_(ownership),
-      wakeup_(wakeup),
+      waiter_(waiter),
       observer_(observer),
       header_(ownership.make_header(type)),
       first_request_id_(ownership.get_state().gateway.router.add_receiver(*this)),
@@ -84,7 +84,7 @@ void MemberRequests::reset_members(MemberSet members) {
   deferred_ &= ~members;
 }
 
-void MemberRequests::handle_reply(size_t member_index, replication::Reply reply) {
+void MemberRequests::handle_reply(size_t member_index, replication::Reply& reply) {
   if (member_index >= pending_.size() || !pending_[member_index]) return;
   ownership_.set_current(member_index, reply.header.is_current != 0);
   ownership_.set_stalled(member_index, false);
@@ -102,11 +102,14 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply reply)
   if (full_members_[member_index]) ownership_.record_full_member();
   if (status == ReplyStatus::kVolumeDeleted) ownership_.record_deletion(member_index);
   if (status == ReplyStatus::kSuperseded) ownership_.end_epoch();
+  waiter_.run_step();
 }
 
 void MemberRequests::handle_channel_close(const PeerChannel& channel) {
   for (const size_t index : MemberIndices(pending_)) {
-    if (&ownership_.get_route().get_channel(index) == &channel) finish_request(index, failed_);
+    if (&ownership_.get_route().get_channel(index) != &channel) continue;
+    finish_request(index, failed_);
+    waiter_.post_step();
   }
 }
 
@@ -114,7 +117,6 @@ void MemberRequests::finish_request(size_t member_index, MemberSet& outcome) {
   pending_.reset(member_index);
   ownership_.get_route().get_channel(member_index).add_awaited_bytes(-payload_bytes_);
   outcome.set(member_index);
-  wakeup_.notify_all();
 }
 
 }  // namespace fedpool::client

@@ -15,9 +15,9 @@ class ReplyObserver {
 // One request frame, sent to any members of a shard, and the outcome per member.
 class MemberRequests : private ReplyReceiver {
  public:
-  // Notifies `wakeup` after each outcome. The references must outlive this object.
+  // Advances `waiter` after each outcome. The references must outlive this object.
   MemberRequests(Ownership& ownership, replication::FrameType type, BlockRange blocks, const RequestOptions& options,
-                 Condition& wakeup, ReplyObserver* observer = nullptr);
+                 EpochWaiter& waiter, ReplyObserver* observer = nullptr);
   MemberRequests(const MemberRequests&) = delete;
   MemberRequests& operator=(const MemberRequests&) = delete;
   ~MemberRequests() override;
@@ -48,13 +48,13 @@ class MemberRequests : private ReplyReceiver {
   [[nodiscard]] bool is_refused_by_all() const { return unrefused_count_ == 0; }
 
  private:
-  void handle_reply(size_t member_index, replication::Reply reply) override;
+  void handle_reply(size_t member_index, replication::Reply& reply) override;
   void handle_channel_close(const PeerChannel& channel) override;
   void send_frame(rpc::Link& link, size_t member_index, const BlockChecksums& checksums, const Buffer& data);
   void finish_request(size_t member_index, MemberSet& outcome);
 
   Ownership& ownership_;
-  Condition& wakeup_;
+  EpochWaiter& waiter_;
   ReplyObserver* observer_;
   replication::RequestHeader header_;
   uint64_t first_request_id_;

@@ -35,74 +35,92 @@ bool is_void_required(const MergedExtent& extent) { return (extent.holders & ext
 
 QuorumRead::QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options,
                        MemberSet awaited_members)
-    : ownership_(ownership),
-      route_(ownership.get_route()),
+    : QuorumOperation(ownership, options),
       blocks_(blocks),
       mode_(mode),
-      options_(options),
       awaited_members_(awaited_members),
       replies_(route_.get_members().size()),
-      wakeup_(ownership),
-      data_requests_(ownership, FrameType::kRead, blocks, options, wakeup_, this),
-      probes_(ownership, FrameType::kProbe, blocks, options, wakeup_, this) {}
+      data_requests_(ownership, FrameType::kRead, blocks, options, *this, this),
+      probes_(ownership, FrameType::kProbe, blocks, options, *this, this) {}
 
-Task<Result<BlockContents>> QuorumRead::read_contents() {
-  HedgeTimer timer(ownership_.get_runtime(), ownership_.get_hedge_policy(), route_, options_);
-  while (!ownership_.has_ended()) {
-    // A retry avoids a member that reports versions whose data it cannot supply.
-    const MemberSet late = timer.get_late_members() | ownership_.get_stalled_members() | unreadable_;
-    if (awaited_members_.any()) update_awaited_members(timer);
-    if (required_.empty() && awaited_members_.none()) maybe_resolve_versions(timer);
-    if (required_.empty() && newly_informed_.any()) co_return co_await read_again();
-    // One bad block fails a member's read of the whole range, which must not expose void versions of the others.
-    if (unreadable_.any() && blocks_.size() > 1 &&
-        (needs_all_versions_ || std::ranges::any_of(required_, is_void_required))) {
-      co_return co_await read_single_blocks();
-    }
-    if (const auto* lost = std::ranges::find_if(required_, &MergedExtent::is_lost);
-        lost != required_.end() && mode_ != Mode::kAnyVersions) {
-      FEDPOOL_COVER("client.previous_contents_lost");
-      co_return absl::DataLossError(
-          fmt::format("no member of shard {} has what a failed write has overwritten in [{}, {})",
-                      route_.get_config().shard_index(), lost->blocks.begin, lost->blocks.end));
-    }
-    if (!required_.empty()) {
-      if (std::optional<BlockContents> contents = assemble_contents()) co_return *std::move(contents);
-    }
-    if (mode_ == Mode::kData) request_data(timer, late);
-    if (should_exclude_corrupt_holders(late)) {
-      // The holders may have their bad blocks at different indices.
-      if (blocks_.size() > 1) co_return co_await read_single_blocks();
-      FEDPOOL_COVER("client.all_holders_corrupt");
-      // The holders of a deferred version restore the previous contents if a convergence shows that it had no majority.
-      const bool may_be_undone =
-          is_void_required(required_.front()) && (route_.get_replicas() & ~missing_holders_).any();
-      excluded_ |= missing_holders_;
-      required_.clear();
-      if (route_.is_majority(~excluded_) || may_be_undone) continue;
-      co_return absl::DataLossError(fmt::format("shard {} has no intact copy of a block in [{}, {})",
-                                                route_.get_config().shard_index(), blocks_.begin, blocks_.end));
-    }
-    if (required_.empty()) request_versions(late);
-    if (required_.empty() && needs_all_versions_ && timer.get_elapsed_time() >= kHolderTimeout) {
-      FEDPOOL_COVER("client.previous_contents_unreachable");
-      co_return absl::UnavailableError(
-          fmt::format("no reachable member of shard {} can show what a failed write has overwritten in [{}, {})",
-                      route_.get_config().shard_index(), blocks_.begin, blocks_.end));
-    }
-    if (required_.empty() && excluded_.any() && timer.get_elapsed_time() >= kHolderTimeout) {
-      co_return absl::UnavailableError(fmt::format("no reachable member of shard {} has an intact copy of block {}",
-                                                   route_.get_config().shard_index(), blocks_.begin));
-    }
-    if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
-    if (route_.has_timed_out(options_.deadline)) {
-      co_return absl::DeadlineExceededError(
-          fmt::format("shard {} has no read quorum{}", route_.get_config().shard_index(),
-                      needs_all_versions_ ? " for a block that a failed write hides" : ""));
-    }
-    retry_members(timer);
+bool QuorumRead::advance_state() {
+  if (is_delegated_) return result_.has_value();
+  if (ownership_.has_ended()) return finish_read(make_epoch_ended_error());
+  // A retry avoids a member that reports versions whose data it cannot supply.
+  const MemberSet late = timer_.get_late_members() | ownership_.get_stalled_members() | unreadable_;
+  if (awaited_members_.any()) update_awaited_members();
+  if (required_.empty() && awaited_members_.none()) maybe_resolve_versions();
+  if (required_.empty() && newly_informed_.any()) return delegate_read(read_again());
+  // One bad block fails a member's read of the whole range, which must not expose void versions of the others.
+  if (unreadable_.any() && blocks_.size() > 1 &&
+      (needs_all_versions_ || std::ranges::any_of(required_, is_void_required))) {
+    return delegate_read(read_single_blocks());
   }
-  co_return make_epoch_ended_error();
+  if (const auto* lost = std::ranges::find_if(required_, &MergedExtent::is_lost);
+      lost != required_.end() && mode_ != Mode::kAnyVersions) {
+    FEDPOOL_COVER("client.previous_contents_lost");
+    return finish_read(
+        absl::DataLossError(fmt::format("no member of shard {} has what a failed write has overwritten in [{}, {})",
+                                        route_.get_config().shard_index(), lost->blocks.begin, lost->blocks.end)));
+  }
+  if (!required_.empty()) {
+    if (std::optional<BlockContents> contents = assemble_contents()) return finish_read(*std::move(contents));
+  }
+  if (mode_ == Mode::kData) request_data(late);
+  if (should_exclude_corrupt_holders(late)) {
+    // The holders may have their bad blocks at different indices.
+    if (blocks_.size() > 1) return delegate_read(read_single_blocks());
+    FEDPOOL_COVER("client.all_holders_corrupt");
+    // The holders of a deferred version restore the previous contents if a convergence shows that it had no majority.
+    const bool may_be_undone = is_void_required(required_.front()) && (route_.get_replicas() & ~missing_holders_).any();
+    excluded_ |= missing_holders_;
+    required_.clear();
+    if (route_.is_majority(~excluded_) || may_be_undone) return advance_state();
+    return finish_read(absl::DataLossError(fmt::format("shard {} has no intact copy of a block in [{}, {})",
+                                                       route_.get_config().shard_index(), blocks_.begin, blocks_.end)));
+  }
+  if (required_.empty()) request_versions(late);
+  if (required_.empty() && needs_all_versions_ && timer_.get_elapsed_time() >= kHolderTimeout) {
+    FEDPOOL_COVER("client.previous_contents_unreachable");
+    return finish_read(absl::UnavailableError(
+        fmt::format("no reachable member of shard {} can show what a failed write has overwritten in [{}, {})",
+                    route_.get_config().shard_index(), blocks_.begin, blocks_.end)));
+  }
+  if (required_.empty() && excluded_.any() && timer_.get_elapsed_time() >= kHolderTimeout) {
+    return finish_read(
+        absl::UnavailableError(fmt::format("no reachable member of shard {} has an intact copy of block {}",
+                                           route_.get_config().shard_index(), blocks_.begin)));
+  }
+  return false;
+}
+
+bool QuorumRead::handle_timeout() {
+  if (is_delegated_) {
+    timer_.advance({});
+  } else if (route_.has_timed_out(options_.deadline)) {
+    return finish_read(
+        absl::DeadlineExceededError(fmt::format("shard {} has no read quorum{}", route_.get_config().shard_index(),
+                                                needs_all_versions_ ? " for a block that a failed write hides" : "")));
+  } else {
+    retry_members();
+  }
+  return false;
+}
+
+bool QuorumRead::finish_read(Result<BlockContents> result) {
+  result_.emplace(std::move(result));
+  return true;
+}
+
+bool QuorumRead::delegate_read(Task<Result<BlockContents>> read) {
+  is_delegated_ = true;
+  tasks_.spawn(store_result(std::move(read)));
+  return result_.has_value();
+}
+
+Task<> QuorumRead::store_result(Task<Result<BlockContents>> read) {
+  result_.emplace(co_await read);
+  post_step();
 }
 
 Task<Result<BlockContents>> QuorumRead::read_single_blocks() {
@@ -149,7 +167,7 @@ void QuorumRead::observe_reply(FrameType request_type, size_t member_index, repl
   with_data_[member_index] = has_data;
 }
 
-void QuorumRead::maybe_resolve_versions(const HedgeTimer& timer) {
+void QuorumRead::maybe_resolve_versions() {
   const MemberSet members = reported_ & ~excluded_;
   const bool is_single_reply_enough = FEDPOOL_PLANTED_BUG("single_reply_read") && (members & with_data_).any();
   if (!route_.is_read_quorum(members, current_) && !is_single_reply_enough) return;
@@ -163,7 +181,7 @@ void QuorumRead::maybe_resolve_versions(const HedgeTimer& timer) {
   }
   required_ = resolve_versions(covered, reports, ownership_.get_state().commit_state, route_, current_, excluded_);
   if (mode_ == Mode::kAnyVersions) return;
-  if (timer.get_elapsed_time() >= kHolderTimeout ||
+  if (timer_.get_elapsed_time() >= kHolderTimeout ||
       (route_.get_all() & ~reported_ & ~ownership_.get_stalled_members()).none()) {
     for (MergedExtent& extent : required_) extent.is_undecided = extent.is_undecided && !can_store_again(extent);
   }
@@ -171,8 +189,7 @@ void QuorumRead::maybe_resolve_versions(const HedgeTimer& timer) {
   if (uninformed.none() && std::ranges::none_of(required_, &MergedExtent::is_undecided)) return;
   needs_all_versions_ = true;
   required_.clear();
-  if (!tasks_) tasks_.emplace();
-  for (const size_t index : MemberIndices(uninformed & ~being_informed_)) tasks_->spawn(inform_member(index));
+  for (const size_t index : MemberIndices(uninformed & ~being_informed_)) tasks_.spawn(inform_member(index));
 }
 
 // The first read of a deferred version may let it take effect, which needs no answer from an absent member.
@@ -205,7 +222,7 @@ Task<> QuorumRead::inform_member(size_t member_index) {
   being_informed_.set(member_index);
   if (!co_await send_commit_state(ownership_, member_index)) co_return;
   newly_informed_.set(member_index);
-  wakeup_.notify_all();
+  post_step();
 }
 
 std::optional<size_t> QuorumRead::find_data_source(const MergedExtent& required, uint64_t block) const {
@@ -257,9 +274,9 @@ std::optional<BlockContents> QuorumRead::assemble_contents() {
   return contents;
 }
 
-void QuorumRead::request_data(const HedgeTimer& timer, MemberSet late) {
+void QuorumRead::request_data(MemberSet late) {
   while ((data_requests_.get_pending() & ~late).none()) {
-    const MemberSet unsent = data_requests_.get_unsent() & ~timer.find_saturated_members(data_requests_.get_pending());
+    const MemberSet unsent = data_requests_.get_unsent() & ~timer_.find_saturated_members(data_requests_.get_pending());
     // Until the versions are resolved, data that has arrived is presumed to be the latest.
     if (required_.empty() && with_data_.any()) return;
     const MemberSet preferred =
@@ -289,8 +306,8 @@ void QuorumRead::request_versions(MemberSet late) {
   }
 }
 
-void QuorumRead::update_awaited_members(const HedgeTimer& timer) {
-  if (timer.get_elapsed_time() >= kAwaitedMemberTimeout) awaited_members_.reset();
+void QuorumRead::update_awaited_members() {
+  if (timer_.get_elapsed_time() >= kAwaitedMemberTimeout) awaited_members_.reset();
   awaited_members_ &= ~reported_ & ~route_.find_unresponsive(kAwaitedMemberTimeout);
   for (const size_t index : MemberIndices(awaited_members_ & probes_.get_unsent())) probes_.send_request(index);
   awaited_members_ &= probes_.get_pending();
@@ -300,23 +317,23 @@ bool QuorumRead::should_exclude_corrupt_holders(MemberSet late) const {
   return !required_.empty() && (missing_holders_ & ~corrupt_).none() && (data_requests_.get_pending() & ~late).none();
 }
 
-void QuorumRead::retry_members(HedgeTimer& timer) {
-  timer.advance(get_pending());
-  if (!route_.is_read_quorum(~timer.get_late_members(), ownership_.get_current_members())) {
-    const MemberSet members = timer.select_members_for_duplicate(get_pending());
+void QuorumRead::retry_members() {
+  timer_.advance(get_pending());
+  if (!route_.is_read_quorum(~timer_.get_late_members(), ownership_.get_current_members())) {
+    const MemberSet members = timer_.select_members_for_duplicate(get_pending());
     data_requests_.duplicate_requests(members);
     probes_.duplicate_requests(members);
   }
   const MemberSet failed = data_requests_.get_failed() | probes_.get_failed();
-  if (timer.get_elapsed_time() < kStallTime || (failed | timer.get_late_members()).none()) {
+  if (timer_.get_elapsed_time() < kStallTime || (failed | timer_.get_late_members()).none()) {
     if (get_pending().any()) return;
-  } else if (ownership_.get_state().locator.is_stalled(timer.get_elapsed_time())) {
+  } else if (ownership_.get_state().locator.is_stalled(timer_.get_elapsed_time())) {
     ownership_.get_state().locator.search_config();
   }
   // Starts over without the reports of failed members: a version that only they hold has no majority.
   MemberSet stale = failed | ~current_ | route_.find_unreachable(kStallTime);
-  if (!required_.empty() && timer.get_elapsed_time() >= kHolderTimeout) {
-    stale |= missing_holders_ & data_requests_.get_pending() & timer.get_late_members();
+  if (!required_.empty() && timer_.get_elapsed_time() >= kHolderTimeout) {
+    stale |= missing_holders_ & data_requests_.get_pending() & timer_.get_late_members();
   }
   reported_ &= ~stale;
   current_ &= reported_;

@@ -2,6 +2,7 @@
 
 #include "base/task_scope.h"
 #include "client/quorum/member_requests.h"
+#include "client/quorum/quorum_operation.h"
 #include "replication/version_merge.h"
 
 namespace fedpool::client {
@@ -17,7 +18,7 @@ struct BlockContents {
 
 // One read: versions from a read quorum, and data from as few members as possible. Each returned version is at least
 // that of every write that had a majority when the read started. The caller must check that it is readable.
-class QuorumRead : private ReplyObserver {
+class QuorumRead final : public QuorumOperation, private ReplyObserver {
  public:
   enum class Mode {
     kData,
@@ -29,34 +30,39 @@ class QuorumRead : private ReplyObserver {
   QuorumRead(Ownership& ownership, BlockRange blocks, Mode mode, const RequestOptions& options,
              MemberSet awaited_members = {});
 
-  // Call once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded, or kDataLoss for a lost block. Fails
-  // with kUnavailable if a block is corrupt or hidden by a void version, and its other holders are unreachable; a later
-  // read may succeed.
-  Task<Result<BlockContents>> read_contents();
+  // Await the result once. Fails with kCancelled if the epoch ends, or with kDeadlineExceeded, or kDataLoss for a lost
+  // block. Fails with kUnavailable if a block is corrupt or hidden by a void version, and its other holders are
+  // unreachable; a later read may succeed.
+  QuorumRead& read_contents() { return *this; }
+  Result<BlockContents> await_resume() { return *std::move(result_); }
 
  private:
+  bool advance_state() override;
+  bool handle_timeout() override;
+  // Returns true.
+  bool finish_read(Result<BlockContents> result);
+  // Takes the result from `read`. Returns whether it has one already.
+  bool delegate_read(Task<Result<BlockContents>> read);
+  Task<> store_result(Task<Result<BlockContents>> read);
   void observe_reply(replication::FrameType request_type, size_t member_index, replication::Reply& reply) override;
   Task<Result<BlockContents>> read_single_blocks();
   Task<Result<BlockContents>> read_again();
-  void maybe_resolve_versions(const HedgeTimer& timer);
+  void maybe_resolve_versions();
   [[nodiscard]] bool can_store_again(const replication::MergedExtent& extent) const;
   [[nodiscard]] MemberSet find_uninformed_holders() const;
   Task<> inform_member(size_t member_index);
   // Returns the contents, or sets missing_holders_ if no reply has the data of a required version.
   std::optional<BlockContents> assemble_contents();
   [[nodiscard]] std::optional<size_t> find_data_source(const replication::MergedExtent& required, uint64_t block) const;
-  void request_data(const HedgeTimer& timer, MemberSet late);
+  void request_data(MemberSet late);
   void request_versions(MemberSet late);
-  void update_awaited_members(const HedgeTimer& timer);
+  void update_awaited_members();
   [[nodiscard]] bool should_exclude_corrupt_holders(MemberSet late) const;
-  void retry_members(HedgeTimer& timer);
+  void retry_members();
   [[nodiscard]] MemberSet get_pending() const { return data_requests_.get_pending() | probes_.get_pending(); }
 
-  Ownership& ownership_;
-  const ShardRoute& route_;
   BlockRange blocks_;
   Mode mode_;
-  RequestOptions options_;
   MemberSet awaited_members_;
   absl::InlinedVector<store::BlockData, 4> replies_;  // By member index.
   MemberSet reported_;                                // Has an entry in replies_.
@@ -72,10 +78,11 @@ class QuorumRead : private ReplyObserver {
   MemberSet being_informed_;
   MemberSet newly_informed_;
   bool needs_all_versions_ = false;
-  Ownership::Wakeup wakeup_;
+  bool is_delegated_ = false;
+  std::optional<Result<BlockContents>> result_;
   MemberRequests data_requests_;
   MemberRequests probes_;
-  std::optional<TaskScope> tasks_;
+  TaskScope tasks_;
 };
 
 }  // namespace fedpool::client

@@ -14,15 +14,12 @@ constexpr Duration kMaxSpaceWait = 500ms;
 
 }  // namespace
 
-QuorumWrite::QuorumWrite(OwnershipPtr ownership, BlockRange blocks, Buffer data, const RequestOptions& options)
-    : ownership_(std::move(ownership)),
-      route_(ownership_->get_route()),
-      options_(options),
+QuorumWrite::QuorumWrite(Ownership& ownership, BlockRange blocks, Buffer data, const RequestOptions& options)
+    : QuorumOperation(ownership, options),
       data_(std::move(data)),
       checksums_(compute_block_checksums(data_)),
-      wakeup_(*ownership_),
-      requests_(*ownership_, replication::FrameType::kWrite, blocks, options, wakeup_) {
-  ownership_->start_write(uncommitted_);
+      requests_(ownership, replication::FrameType::kWrite, blocks, options, *this) {
+  ownership_.start_write(uncommitted_);
   requests_.get_header().version = uncommitted_.version;
 }
 
@@ -30,56 +27,69 @@ QuorumWrite::~QuorumWrite() {
   if (!uncommitted_.is_linked()) return;
   // Members that have granted a later epoch ignore the report. That epoch settles the write.
   if (uncommitted_.is_readable) report_missed_quorum();
-  ownership_->end_epoch();
+  ownership_.end_epoch();
 }
 
-Task<Status> QuorumWrite::replicate(Goal goal) {
-  HedgeTimer timer(ownership_->get_runtime(), ownership_->get_hedge_policy(), route_, options_);
+QuorumWrite& QuorumWrite::replicate(Goal goal) {
+  goal_ = goal;
   if (goal == Goal::kReadable) requests_.get_header().probe_flags |= replication::RequestHeader::kRewrite;
-  while (!route_.is_write_quorum(requests_.get_succeeded())) {
-    if (ownership_->has_ended()) co_return make_epoch_ended_error();
-    const bool is_delay_known = goal == Goal::kReadable && ownership_->has_delayed_rewrite();
-    if (route_.is_majority(requests_.get_succeeded()) && (is_delay_known || is_write_quorum_delayed(timer)) &&
-        sync_host_records()) {
-      FEDPOOL_COVER("client.readable_without_write_quorum");
-      if (goal == Goal::kReadable || FEDPOOL_PLANTED_BUG("acknowledge_on_majority")) break;
-      ownership_->get_state().commit_state.mark_incomplete(get_version());
-      if (!is_write_quorum_queued()) report_missed_quorum();
-      ownership_->mark_readable(uncommitted_);
+  return *this;
+}
+
+bool QuorumWrite::advance_state() {
+  if (route_.is_write_quorum(requests_.get_succeeded())) return commit_write();
+  if (ownership_.has_ended()) return finish_write(make_epoch_ended_error());
+  const bool is_delay_known = goal_ == Goal::kReadable && ownership_.has_delayed_rewrite();
+  if (route_.is_majority(requests_.get_succeeded()) && (is_delay_known || is_write_quorum_delayed()) &&
+      sync_host_records()) {
+    FEDPOOL_COVER("client.readable_without_write_quorum");
+    if (goal_ == Goal::kReadable) {
+      if (timer_.get_elapsed_time() >= kMaxReadDelay) ownership_.record_delayed_rewrite();
+      report_missed_quorum();
     }
-    if (goal == Goal::kReadable && is_majority_full(timer)) {
-      co_return absl::ResourceExhaustedError(
-          fmt::format("too few members of shard {} have free space", route_.get_config().shard_index()));
-    }
-    if ((requests_.get_refusing() | requests_.get_deferred()).any()) maybe_repeat_as_oldest();
-    send_requests(timer, timer.get_late_members() | ownership_->get_stalled_members());
-    if (co_await wakeup_.wait_until(timer.get_next_time())) continue;
-    if (route_.has_timed_out(options_.deadline, goal == Goal::kWriteQuorum)) {
-      co_return make_timeout_error();
-    }
-    timer.advance(requests_.get_pending());
-    maybe_duplicate_requests(timer);
-    if (ownership_->get_state().locator.is_stalled(timer.get_elapsed_time()) && is_write_quorum_delayed(timer)) {
-      ownership_->get_state().locator.handle_stalled_write(requests_.get_failed());
-    }
-    requests_.reset_members(requests_.get_failed() | requests_.get_deferred());
-    if (record_syncs_) record_syncs_->reset_members(record_syncs_->get_failed());
+    if (goal_ == Goal::kReadable || FEDPOOL_PLANTED_BUG("acknowledge_on_majority")) return commit_write();
+    ownership_.get_state().commit_state.mark_incomplete(get_version());
+    if (!is_write_quorum_queued()) report_missed_quorum();
+    ownership_.mark_readable(uncommitted_);
   }
-  if (goal == Goal::kReadable && !route_.is_write_quorum(requests_.get_succeeded())) {
-    if (timer.get_elapsed_time() >= kMaxReadDelay) ownership_->record_delayed_rewrite();
-    report_missed_quorum();
+  if (goal_ == Goal::kReadable && is_majority_full()) {
+    return finish_write(absl::ResourceExhaustedError(
+        fmt::format("too few members of shard {} have free space", route_.get_config().shard_index())));
   }
-  ownership_->commit_write(uncommitted_);
-  ownership_->schedule_watermark(requests_.get_succeeded() | requests_.get_pending(),
-                                 requests_.get_header().blocks.size());
-  co_return absl::OkStatus();
+  if ((requests_.get_refusing() | requests_.get_deferred()).any()) maybe_repeat_as_oldest();
+  send_requests(timer_.get_late_members() | ownership_.get_stalled_members());
+  return false;
+}
+
+bool QuorumWrite::handle_timeout() {
+  if (route_.has_timed_out(options_.deadline, goal_ == Goal::kWriteQuorum)) return finish_write(make_timeout_error());
+  timer_.advance(requests_.get_pending());
+  maybe_duplicate_requests();
+  if (ownership_.get_state().locator.is_stalled(timer_.get_elapsed_time()) && is_write_quorum_delayed()) {
+    ownership_.get_state().locator.handle_stalled_write(requests_.get_failed());
+  }
+  requests_.reset_members(requests_.get_failed() | requests_.get_deferred());
+  if (record_syncs_) record_syncs_->reset_members(record_syncs_->get_failed());
+  return false;
+}
+
+bool QuorumWrite::finish_write(Status status) {
+  status_ = std::move(status);
+  return true;
+}
+
+bool QuorumWrite::commit_write() {
+  ownership_.commit_write(uncommitted_);
+  ownership_.schedule_watermark(requests_.get_succeeded() | requests_.get_pending(),
+                                requests_.get_header().blocks.size());
+  return true;
 }
 
 // Members keep undo space for the write just above the watermark, and every later write may wait for that one.
 void QuorumWrite::maybe_repeat_as_oldest() {
   const Version previous{get_version().epoch, get_version().sequence - 1};
-  const bool is_oldest = ownership_->get_state().commit_state.get_watermark() >= previous;
-  uncommitted_.became_oldest = is_oldest ? nullptr : &wakeup_;
+  const bool is_oldest = ownership_.get_state().commit_state.get_watermark() >= previous;
+  uncommitted_.became_oldest = is_oldest ? nullptr : this;
   if (!is_oldest) return;
   const MemberSet members =
       requests_.get_deferred() | (requests_.get_failed() & requests_.get_refusing() & ~repeated_as_oldest_);
@@ -92,8 +102,8 @@ void QuorumWrite::maybe_repeat_as_oldest() {
 bool QuorumWrite::sync_host_records() {
   if (FEDPOOL_PLANTED_BUG("read_without_host_record")) return true;
   if (!record_syncs_) {
-    record_syncs_ = std::make_unique<MemberRequests>(*ownership_, replication::FrameType::kProbe,
-                                                     requests_.get_header().blocks, options_, wakeup_);
+    record_syncs_ = std::make_unique<MemberRequests>(ownership_, replication::FrameType::kProbe,
+                                                     requests_.get_header().blocks, options_, *this);
     record_syncs_->get_header().probe_flags = replication::RequestHeader::kSyncHostRecord;
   }
   for (const size_t index : MemberIndices(requests_.get_succeeded() & record_syncs_->get_unsent())) {
@@ -105,9 +115,9 @@ bool QuorumWrite::sync_host_records() {
 // The write may be read, and no later epoch need revisit it, so the members must complete its copies.
 void QuorumWrite::report_missed_quorum() {
   if (std::exchange(has_reported_missed_quorum_, true)) return;
-  ownership_->get_state().commit_state.mark_incomplete(get_version());
+  ownership_.get_state().commit_state.mark_incomplete(get_version());
   // The replies are not needed.
-  replication::RequestHeader header = ownership_->make_header(replication::FrameType::kProbe);
+  replication::RequestHeader header = ownership_.make_header(replication::FrameType::kProbe);
   header.flags |= replication::RequestHeader::kQuorumMissed;
   header.blocks = requests_.get_header().blocks;
   for (const size_t index : MemberIndices(requests_.get_succeeded())) {
@@ -116,7 +126,7 @@ void QuorumWrite::report_missed_quorum() {
   }
 }
 
-void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
+void QuorumWrite::send_requests(MemberSet late) {
   // A rewrite that ends before it reaches a read-only replica would leave its blocks undecided.
   const MemberSet first = route_.get_read_only_replicas() & ~requests_.get_succeeded() & ~requests_.get_refusing();
   for (const size_t index : MemberIndices(requests_.get_unsent() & (first.any() ? first : ~route_.get_standbys()))) {
@@ -128,7 +138,7 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   const MemberSet expected = requests_.get_succeeded() | requests_.get_deferred() | (requests_.get_pending() & ~late);
   if (standbys.none() || route_.is_write_quorum(expected)) return;
   if (route_.is_write_quorum(expected | requests_.get_pending())) {
-    standbys &= ~timer.find_saturated_members(requests_.get_pending());
+    standbys &= ~timer_.find_saturated_members(requests_.get_pending());
   }
   // If the links to most members are congested, the cause is probably at this gateway.
   if (route_.is_majority(route_.find_congested()) &&
@@ -148,17 +158,18 @@ void QuorumWrite::send_requests(const HedgeTimer& timer, MemberSet late) {
   for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);
 }
 
-void QuorumWrite::maybe_duplicate_requests(HedgeTimer& timer) {
+void QuorumWrite::maybe_duplicate_requests() {
   const MemberSet pending = requests_.get_pending();
-  const MemberSet unavailable = timer.get_late_members() | requests_.get_failed() |
-                                (requests_.get_unsent() & timer.find_saturated_members(pending));
+  const MemberSet unavailable = timer_.get_late_members() | requests_.get_failed() |
+                                (requests_.get_unsent() & timer_.find_saturated_members(pending));
   if (route_.is_write_quorum(requests_.get_succeeded() | ~unavailable)) return;
-  requests_.duplicate_requests(timer.select_members_for_duplicate(pending), checksums_, data_);
+  requests_.duplicate_requests(timer_.select_members_for_duplicate(pending), checksums_, data_);
 }
 
-bool QuorumWrite::is_write_quorum_delayed(const HedgeTimer& timer) const {
+bool QuorumWrite::is_write_quorum_delayed() const {
   const MemberSet unavailable = requests_.get_failed() | route_.find_unresponsive(kStallTime);
-  return timer.get_elapsed_time() >= kMaxReadDelay || !route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
+  return timer_.get_elapsed_time() >= kMaxReadDelay ||
+         !route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
 }
 
 // Whether the write only waits for overloaded members. A report would cause a new config, and so more work for them.
@@ -169,9 +180,9 @@ bool QuorumWrite::is_write_quorum_queued(MemberSet excluded) const {
 }
 
 // Whether only a full member, or one that has answered nothing in this epoch, could complete a majority.
-bool QuorumWrite::is_majority_full(const HedgeTimer& timer) const {
-  if (timer.get_elapsed_time() < kMaxSpaceWait || requests_.get_full_members().none()) return false;
-  const MemberSet absent = ownership_->get_stalled_members() | route_.find_unresponsive(kMaxSpaceWait);
+bool QuorumWrite::is_majority_full() const {
+  if (timer_.get_elapsed_time() < kMaxSpaceWait || requests_.get_full_members().none()) return false;
+  const MemberSet absent = ownership_.get_stalled_members() | route_.find_unresponsive(kMaxSpaceWait);
   const MemberSet available =
       requests_.get_succeeded() | ~(absent | requests_.get_failed() | requests_.get_full_members());
   return !route_.is_majority(available) && route_.is_majority(available | requests_.get_full_members());

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "client/quorum/member_requests.h"
+#include "client/quorum/quorum_operation.h"
 
 namespace fedpool::client {
 
 // One write under one version. Destroying it before it has committed ends the epoch, because its outcome is unknown.
-class QuorumWrite {
+class QuorumWrite final : public QuorumOperation {
  public:
   enum class Goal {
     kWriteQuorum,
@@ -13,36 +14,40 @@ class QuorumWrite {
     kReadable,
   };
 
-  // Empty `data` writes zeros.
-  QuorumWrite(OwnershipPtr ownership, BlockRange blocks, Buffer data, const RequestOptions& options);
-  ~QuorumWrite();
+  // Empty `data` writes zeros. `ownership` must outlive this object.
+  QuorumWrite(Ownership& ownership, BlockRange blocks, Buffer data, const RequestOptions& options);
+  ~QuorumWrite() override;
 
-  // Call once. Fails with kCancelled if the epoch ends, and at the deadline with kResourceExhausted if only space
-  // is lacking, or else with kDeadlineExceeded. With kReadable, a lack of space ends it sooner.
-  Task<Status> replicate(Goal goal);
+  // Await the result once. Fails with kCancelled if the epoch ends, and at the deadline with kResourceExhausted if only
+  // space is lacking, or else with kDeadlineExceeded. With kReadable, a lack of space ends it sooner.
+  QuorumWrite& replicate(Goal goal);
+  Status await_resume() { return std::move(status_); }
 
   [[nodiscard]] Version get_version() const { return uncommitted_.version; }
   // Also takes account of the replies that arrive after replicate() has failed.
   [[nodiscard]] bool may_be_stored() const { return !requests_.is_refused_by_all(); }
 
  private:
+  bool advance_state() override;
+  bool handle_timeout() override;
+  // Both return true.
+  bool finish_write(Status status);
+  bool commit_write();
   [[nodiscard]] bool sync_host_records();
   void maybe_repeat_as_oldest();
   void report_missed_quorum();
-  void send_requests(const HedgeTimer& timer, MemberSet late);
-  void maybe_duplicate_requests(HedgeTimer& timer);
-  [[nodiscard]] bool is_write_quorum_delayed(const HedgeTimer& timer) const;
+  void send_requests(MemberSet late);
+  void maybe_duplicate_requests();
+  [[nodiscard]] bool is_write_quorum_delayed() const;
   [[nodiscard]] bool is_write_quorum_queued(MemberSet excluded = {}) const;
-  [[nodiscard]] bool is_majority_full(const HedgeTimer& timer) const;
+  [[nodiscard]] bool is_majority_full() const;
   [[nodiscard]] Status make_timeout_error() const;
 
-  OwnershipPtr ownership_;
-  const ShardRoute& route_;
-  RequestOptions options_;
+  Goal goal_ = Goal::kWriteQuorum;
+  Status status_;
   Buffer data_;
   BlockChecksums checksums_;
   UncommittedWrite uncommitted_;
-  Ownership::Wakeup wakeup_;
   MemberRequests requests_;
   std::unique_ptr<MemberRequests> record_syncs_;
   MemberSet repeated_as_oldest_;

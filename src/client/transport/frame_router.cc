@@ -29,10 +29,16 @@ std::shared_ptr<PeerChannel> FrameRouter::get_channel(const Address& address) {
 }
 
 uint64_t FrameRouter::add_receiver(ReplyReceiver& receiver) {
-  receivers_.push_back(receiver);
+  if (2 * ++receiver_count_ > receiver_slots_.size()) {
+    for (const ReceiverSlot& slot :
+         std::exchange(receiver_slots_, std::vector<ReceiverSlot>(2 * receiver_slots_.size()))) {
+      if (slot.receiver != nullptr) get_slot(slot.number) = slot;
+    }
+  }
   last_receiver_number_ =
       std::max<uint64_t>(last_receiver_number_ + 1, scheduler_.get_time().time_since_epoch() / kReceiverNumberInterval);
-  receivers_by_number_[last_receiver_number_] = &receiver;
+  while (get_slot(last_receiver_number_).receiver != nullptr) ++last_receiver_number_;
+  get_slot(last_receiver_number_) = {last_receiver_number_, &receiver};
   return last_receiver_number_ << ReplyReceiver::kTagBits;
 }
 
@@ -42,7 +48,8 @@ Duration FrameRouter::get_receiver_age(uint64_t request_id) const {
 }
 
 void FrameRouter::remove_receiver(uint64_t request_id) {
-  receivers_by_number_.erase(request_id >> ReplyReceiver::kTagBits);
+  get_slot(request_id >> ReplyReceiver::kTagBits) = {};
+  --receiver_count_;
 }
 
 void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) {
@@ -70,9 +77,10 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
       channel->second->get_latencies().add_sample(get_receiver_age(request_id), scheduler_.get_time());
     }
   }
-  const auto receiver = receivers_by_number_.find(request_id >> ReplyReceiver::kTagBits);
-  if (receiver == receivers_by_number_.end()) return;
-  receiver->second->handle_reply(request_id % ReplyReceiver::kWriteFlag, *std::move(reply));
+  const uint64_t number = request_id >> ReplyReceiver::kTagBits;
+  if (const ReceiverSlot slot = get_slot(number); slot.receiver != nullptr && slot.number == number) {
+    slot.receiver->handle_reply(request_id % ReplyReceiver::kWriteFlag, *reply);
+  }
 }
 
 void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {
@@ -81,7 +89,9 @@ void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {
   if (entry == link_index_.end()) return;
   PeerChannel& channel = *entry->second;
   channel.record_close();
-  for (ReplyReceiver& receiver : receivers_) receiver.handle_channel_close(channel);
+  for (const ReceiverSlot& slot : receiver_slots_) {
+    if (slot.receiver != nullptr) slot.receiver->handle_channel_close(channel);
+  }
 }
 
 void FrameRouter::handle_release_request(rpc::Link& link, replication::RequestHeader header) {

@@ -4,8 +4,8 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
-#include "base/intrusive_list.h"
 #include "client/transport/delay_prober.h"
 #include "client/transport/peer_channel.h"
 #include "client/volume/pool_budget.h"
@@ -15,7 +15,7 @@
 namespace fedpool::client {
 
 // Receives the replies to requests whose identifiers differ only in the lowest kTagBits bits, the tag.
-class ReplyReceiver : public ListHook {
+class ReplyReceiver {
  public:
   static constexpr int kTagBits = 8;
   // Set in the identifier of a request that is sent at once. Its channel then records its latency, even if the receiver
@@ -28,7 +28,8 @@ class ReplyReceiver : public ListHook {
 
   virtual ~ReplyReceiver() = default;
 
-  virtual void handle_reply(size_t tag, replication::Reply reply) = 0;
+  virtual void handle_reply(size_t tag, replication::Reply& reply) = 0;
+  // Must not add or remove a receiver.
   virtual void handle_channel_close(const PeerChannel& channel) = 0;
 };
 
@@ -57,6 +58,12 @@ class FrameRouter : private rpc::FrameHandler {
   void remove_owner(uint64_t owner_id) { owners_.erase(owner_id); }
 
  private:
+  struct ReceiverSlot {
+    uint64_t number = 0;
+    ReplyReceiver* receiver = nullptr;
+  };
+
+  ReceiverSlot& get_slot(uint64_t number) { return receiver_slots_[number & (receiver_slots_.size() - 1)]; }
   void handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) override;
   void handle_link_close(const rpc::LinkPtr& link) override;
   void handle_release_request(rpc::Link& link, replication::RequestHeader header);
@@ -67,8 +74,9 @@ class FrameRouter : private rpc::FrameHandler {
   PeerChannel::LinkIndex link_index_;
   absl::flat_hash_map<Address, std::weak_ptr<PeerChannel>> channels_;
   uint64_t last_receiver_number_ = 0;
-  absl::flat_hash_map<uint64_t, ReplyReceiver*> receivers_by_number_;
-  IntrusiveList<ReplyReceiver> receivers_;
+  // The size is a power of two, and at least twice receiver_count_. Numbers whose slots are in use are skipped.
+  std::vector<ReceiverSlot> receiver_slots_{16};
+  size_t receiver_count_ = 0;
   absl::flat_hash_map<uint64_t, ReleaseHandler> owners_;
 };
 

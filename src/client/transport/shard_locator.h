@@ -6,6 +6,7 @@
 
 #include "base/task_scope.h"
 #include "client/quorum/hedge_policy.h"
+#include "client/quorum/timeout_queue.h"
 #include "client/transport/shard_route.h"
 #include "runtime/condition.h"
 
@@ -15,6 +16,7 @@ namespace fedpool::client {
 struct SessionContext {
   GatewayContext& gateway;
   HedgePolicy hedge_policy;
+  TimeoutQueue timeouts{gateway.runtime};
   // Asks for a new layout. May be called at any rate.
   std::function<void()> request_layout;
   // Tells the manager that a member keeps a shard from its write quorum. May be called at any rate.

@@ -23,13 +23,15 @@ void PoolBudget::set_target(const proto::PoolTarget& target) {
   units_per_second_ = std::max(1.0, target.iops() * (1 - write_fraction + write_fraction * copies_));
 }
 
+std::optional<PoolBudget::Ticket> PoolBudget::try_admit_request(double io_units, bool is_write) {
+  if (!waiting_reads_.empty() || !waiting_writes_.empty()) return std::nullopt;
+  return try_admit(compute_cost(io_units, is_write));
+}
+
 Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write) {
-  const double cost = is_write ? io_units * copies_ : io_units;
+  const double cost = compute_cost(io_units, is_write);
   IntrusiveList<WaitingRequest>& queue = is_write ? waiting_writes_ : waiting_reads_;
   const IntrusiveList<WaitingRequest>& other_queue = is_write ? waiting_reads_ : waiting_writes_;
-  if (queue.empty() && other_queue.empty()) {
-    if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
-  }
   WaitingRequest request(*this, queue);
   while (&queue.front() != &request) co_await request.became_first.wait();
   while (true) {

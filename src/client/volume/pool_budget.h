@@ -41,6 +41,8 @@ class PoolBudget {
   // Admits reads in FIFO order, and writes too. While both wait, they get equal units. A write costs `io_units` for
   // each copy.
   Task<Ticket> admit_request(double io_units, bool is_write);
+  // As admit_request(), but returns nullopt instead of waiting.
+  std::optional<Ticket> try_admit_request(double io_units, bool is_write);
   // Returns the tokens of a request that was not sent.
   void refund_ticket(Ticket ticket);
   // Whether the tenant has been above its promised rate at any time since `time`. The latency target does not apply
@@ -59,6 +61,9 @@ class PoolBudget {
     Condition became_first;
   };
 
+  [[nodiscard]] double compute_cost(double io_units, bool is_write) const {
+    return is_write ? io_units * copies_ : io_units;
+  }
   bool try_spend_tokens(double cost, TimePoint now);
   bool try_enter_window(double cost, TimePoint now);
   std::optional<Ticket> try_admit(double cost);

@@ -36,14 +36,19 @@ bool RangeLock::blocks_other_origin() const {
 }
 
 void RangeLock::enter_queue() {
-  predecessor_count_ = std::ranges::count_if(queue_, [&](const auto& lock) { return lock.blocks_.overlaps(blocks_); });
+  predecessor_count_ = 0;
+  for (RangeLock& lock : queue_) {
+    if (!lock.blocks_.overlaps(blocks_)) continue;
+    lock.has_successor_ = true;
+    ++predecessor_count_;
+  }
   queue_.push_back(*this);
   state_ = State::kQueued;
 }
 
 void RangeLock::leave_queue() {
   BlockRange delayed_blocks = blocks_;  // A write may wait for this one through a chain of others.
-  for (auto lock = std::next(queue_.iterator_to(*this)); lock != queue_.end(); ++lock) {
+  for (auto lock = std::next(queue_.iterator_to(*this)); has_successor_ && lock != queue_.end(); ++lock) {
     if (!lock->blocks_.overlaps(delayed_blocks)) continue;
     delayed_blocks = {std::min(delayed_blocks.begin, lock->blocks_.begin),
                       std::max(delayed_blocks.end, lock->blocks_.end)};

@@ -62,6 +62,7 @@ class RangeLock : public ListHook {
   BlockRange blocks_;
   State state_ = State::kUnlinked;
   size_t predecessor_count_ = 0;
+  bool has_successor_ = false;  // A later write has overlapped this one in the queue.
   TimePoint progress_time_ = TimePoint::min();
   Queue deferred_writes_;
   Condition changed_;

@@ -20,7 +20,11 @@ class RecentWriters {
     BlockRange blocks;
   };
 
+  void maybe_join_entries();
+
   absl::InlinedVector<Entry, 1> entries_;
+  size_t run_length_ = 0;  // The consecutive writes of last_origin_id_.
+  uint64_t last_origin_id_ = 0;
   bool has_several_origins_ = false;
 };
 

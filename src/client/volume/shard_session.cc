@@ -52,7 +52,8 @@ void append_contents(BlockContents& whole, BlockRange blocks, const BlockContent
 Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumRead::Mode mode,
                                                       RequestOptions options) {
   while (true) {
-    const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
+    const Result<EpochController::Admission> admission =
+        epochs_.can_start_request() ? epochs_.start_request() : co_await epochs_.admit_request(options.deadline);
     if (!admission.ok()) co_return admission.status();
     Result<BlockContents> contents = co_await read_in_epoch(*admission->ownership, blocks, mode, options);
     if (!should_repeat_read(contents.status())) co_return contents;
@@ -155,6 +156,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
   PendingWrite pending{.origin = origin, .version = sent.version, .blocks = write.blocks};
+  OwnershipPtr attempt_ownership;
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
   bool was_proof_late = false;
@@ -171,7 +173,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     std::optional running_write = throttle_.start_write();
     options.deadline = throttle_.extend_deadline(options.deadline);
     Result<EpochController::Admission> admission =
-        co_await epochs_.admit_request(options.deadline, /*is_write=*/true, was_proof_late);
+        epochs_.can_start_request()
+            ? epochs_.start_request()
+            : co_await epochs_.admit_request(options.deadline, /*is_write=*/true, was_proof_late);
     if (!admission.ok()) co_return admission.status();
     std::optional<ScopedIncrement> extension;
     if (was_proof_late) extension.emplace(epochs_.extend_epoch());
@@ -230,7 +234,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     FEDPOOL_CHECK(lock->is_granted() && (sent.data.empty() || sent.data.size() == sent.blocks.size() * kBlockBytes),
                   "the write of [{}, {}) with size={} lacks its lock or whole blocks", sent.blocks.begin,
                   sent.blocks.end, sent.data.size());
-    sent.version = attempt.emplace(admission->ownership, sent.blocks, sent.data, options).get_version();
+    attempt.reset();
+    attempt_ownership = admission->ownership;
+    sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     const TimePoint send_time = gateway.runtime.get_time();

@@ -4,8 +4,7 @@
 #include <vector>
 
 #include "client/volume.h"
-#include "client/volume/pool_session.h"
-#include "client/volume/shard_session.h"
+#include "client/volume/admission.h"
 #include "client/volume/unwritten_shard_finder.h"
 #include "client/volume/volume_map.h"
 
@@ -53,40 +52,32 @@ class StripedVolume final : public Volume, public MapHolder {
     uint64_t request_offset;  // Of the piece within the request.
     uint64_t first_byte;      // Of the piece within its first block.
     uint64_t length;
-    size_t index;  // Among the pieces of the request.
-  };
-
-  struct ShardCost {
-    uint32_t shard_index;
     double io_units;
   };
 
-  // Awaits `operation(Piece, RequestOptions)` for each piece of the range, and returns the first failure. `writer` is
-  // null for a read.
+  // The bytes of a request, divided at the multiples of `piece_bytes`.
+  struct PieceLayout {
+    uint64_t offset;
+    uint64_t length;
+    uint64_t piece_bytes;
+    uint64_t first_piece = offset / piece_bytes;
+    size_t piece_count = divide_rounding_up(offset + length, piece_bytes) - first_piece;
+  };
+
+  [[nodiscard]] PieceLayout make_piece_layout(uint64_t offset, uint64_t length, bool is_write) const;
+  [[nodiscard]] Piece get_piece(const PieceLayout& layout, size_t index) const;
+  // `writer` is null for a read.
+  VolumeRequest start_request(const RequestOrigin* writer, uint64_t payload_bytes);
+  // Returns the task `operation(index)` for a single piece, or else one that runs `count` of them.
   template <typename Operation>
-  Task<Status> run_pieces(uint64_t offset, uint64_t length, const RequestOrigin* writer, Operation operation);
-  // Awaits `operation(index, RequestOptions)` for each of `count` requests, whose ShardCost is `get_cost(index)`.
-  template <typename CostFunction, typename Operation>
-  Task<Status> run_requests(size_t count, const RequestOrigin* writer, bool is_large, CostFunction get_cost,
-                            Operation operation);
+  Task<Status> run_pieces(size_t count, Operation operation);
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
-  Task<Result<BlockContents>> read_shard(ShardRange range, QuorumRead::Mode mode, RequestOptions options);
+  Task<Status> read_piece(VolumeRequest& request, Piece piece, Buffer& output);
+  Task<Status> write_piece(VolumeRequest& request, uint32_t shard_index, ShardWrite write, double io_units);
+  // The references must outlive the tasks.
+  Task<Status> write_pieces(VolumeRequest& request, uint64_t offset, const Buffer& data);
+  Task<Status> write_zero_blocks(VolumeRequest& request, const std::vector<ShardRange>& ranges);
   Task<Result<bool>> is_unwritten(ShardRange range, TimePoint deadline);
-  // `data` must outlive the task.
-  Task<Status> write_pieces(uint64_t offset, const Buffer& data, const RequestOrigin& origin);
-  Task<Status> write_zero_blocks(std::vector<ShardRange> ranges, const RequestOrigin& origin);
-  Task<Status> write_shard(uint32_t shard_index, ShardWrite write, RequestOptions options, const RequestOrigin& origin);
-  // Returns null before the first request to the shard.
-  ShardSession* find_session(uint32_t shard_index);
-  // Returns null instead of a permit if the shard has no read quorum, so that no data would arrive.
-  Task<std::unique_ptr<BulkWindow::Permit>> acquire_read_permit(uint32_t shard_index, uint64_t byte_count);
-  // Both return `operation(session)` for the session of the shard.
-  template <typename Operation>
-  auto call_session(uint32_t shard_index, TimePoint deadline, Operation operation)
-      -> std::invoke_result_t<Operation, ShardSession&>;
-  template <typename Operation>
-  auto call_new_session(uint32_t shard_index, TimePoint deadline, Operation operation)
-      -> std::invoke_result_t<Operation, ShardSession&>;
 
   std::shared_ptr<PoolSession> pool_;
   VolumeId volume_id_;
@@ -95,7 +86,7 @@ class StripedVolume final : public Volume, public MapHolder {
   bool is_map_lost_ = false;
   size_t request_count_ = 0;  // In progress.
   Duration request_timeout_;
-  std::vector<std::unique_ptr<ShardSession>> sessions_;  // By shard index; null until its first request.
+  ShardSessions sessions_{*pool_, volume_id_};
   UnwrittenShardFinder unwritten_shard_finder_{pool_->get_runtime(), map_,
                                                std::bind_front(&StripedVolume::is_unwritten, this)};
 };

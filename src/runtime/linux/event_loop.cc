@@ -39,17 +39,18 @@ BatchedFlush::BatchedFlush(EventLoop& loop, Phase phase, std::function<void()> c
     : queue_(loop.flushes_by_phase_[to_number(phase)]), callback_(std::move(callback)) {}
 
 void EventLoop::run(Task<> task) {
+  discard_cached_time();
   TaskScope scope;
   scope.spawn(std::move(task));
   finish_iteration(TimePoint::min());
   while (!scope.is_empty()) {
     // A timeout fires only after the input that preceded it, even if the process was stopped meanwhile.
     const TimePoint timer_cutoff = wait_for_events();
-    const TimePoint start_time = get_time();
+    const TimePoint start_time = read_clock();
     if (!ready_events_.empty()) polling_policy_.record_input(start_time);
     dispatch_events();
     finish_iteration(timer_cutoff);
-    step_meter_.record_step(start_time, get_time());
+    step_meter_.record_step(start_time, read_clock());
   }
   run_flushes(BatchedFlush::Phase::kNetwork);
 }
@@ -62,14 +63,14 @@ Task<> EventLoop::wait_until_ready(int descriptor, uint32_t events) {
 }
 
 TimePoint EventLoop::wait_for_events() {
-  const TimePoint now = get_time();
+  const TimePoint now = read_clock();
   const bool has_flushes = !std::ranges::all_of(flushes_by_phase_, &IntrusiveList<BatchedFlush>::empty);
   TimePoint deadline = has_flushes ? now : std::max(now, get_next_deadline().value_or(now + 1h));
   if (deadline < now + kMinSleepTime) deadline = now;
   if (deadline > now && polling_policy_.should_poll(now)) {
     // The kernel often wakes the receiver of a message on the sender's CPU, expecting the sender to sleep.
     std::this_thread::yield();
-    polling_policy_.record_yield(now, get_time());
+    polling_policy_.record_yield(now, read_clock());
     deadline = now;
   }
   const timespec timeout{.tv_sec = (deadline - now) / 1s, .tv_nsec = ((deadline - now) % 1s).count()};
@@ -84,11 +85,13 @@ void EventLoop::dispatch_events() {
   while (!ready_events_.empty()) {
     const epoll_event event = ready_events_.front();
     ready_events_ = ready_events_.subspan(1);
+    discard_cached_time();
     if (auto* watch = static_cast<DescriptorWatch*>(event.data.ptr)) watch->callback_(event.events);
   }
 }
 
 void EventLoop::finish_iteration(TimePoint timer_cutoff) {
+  discard_cached_time();
   run_timers_due_by(timer_cutoff);
   run_flushes(BatchedFlush::Phase::kDevice);
   run_timers_due_by(timer_cutoff);
@@ -105,6 +108,7 @@ void EventLoop::run_flushes(BatchedFlush::Phase phase, size_t max_count) {
     BatchedFlush& flush = batch.front();
     flush.unlink();
     flush.callback_();
+    discard_cached_time();
   }
   queue.splice(queue.begin(), batch);
 }

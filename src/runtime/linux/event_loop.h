@@ -62,7 +62,15 @@ class EventLoop : public LinuxRuntime {
       : epoll_(std::move(epoll)), polling_policy_(busy_poll_duration) {}
   ~EventLoop() override { release_memory_cache(); }
 
-  [[nodiscard]] TimePoint get_time() const final { return std::chrono::steady_clock::now(); }
+  [[nodiscard]] TimePoint get_time() const final {
+    if (remaining_time_uses_ == 0) {
+      cached_time_ = std::chrono::steady_clock::now();
+      remaining_time_uses_ = max_time_uses_;
+    }
+    --remaining_time_uses_;
+    return cached_time_;
+  }
+  void enable_clock_cache() final { max_time_uses_ = kMaxCachedTimeUses; }
   void poll_until(TimePoint deadline) final { polling_policy_.request_polling(deadline); }
   [[nodiscard]] bool is_polling_requested() const final { return polling_policy_.is_requested(get_time()); }
   void record_polled_request() final { polling_policy_.record_polled_request(get_time()); }
@@ -80,12 +88,23 @@ class EventLoop : public LinuxRuntime {
   friend class BatchedFlush;
   friend class DescriptorWatch;
 
+  // Bounds the age of the cached time within a long event.
+  static constexpr uint32_t kMaxCachedTimeUses = 256;
+
+  void discard_cached_time() const { remaining_time_uses_ = 0; }
+  [[nodiscard]] TimePoint read_clock() const {
+    discard_cached_time();
+    return get_time();
+  }
   // Returns a time up to which all input has been collected.
   TimePoint wait_for_events();
   void dispatch_events();
   void finish_iteration(TimePoint timer_cutoff);
   void run_flushes(BatchedFlush::Phase phase, size_t max_count = SIZE_MAX);
 
+  uint32_t max_time_uses_ = 1;
+  mutable uint32_t remaining_time_uses_ = 0;
+  mutable TimePoint cached_time_;
   FileDescriptor epoll_;
   PollingPolicy polling_policy_;
   StepMeter step_meter_;

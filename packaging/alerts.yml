@@ -7,6 +7,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "No gateway can read the state of the cluster."}
+      - alert: FedpoolDirectoryUnavailable
+        expr: min(fedpool_pool_list_outdated) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No gateway can read the list of pools."}
       - alert: FedpoolPoolUnavailable
         expr: max by (pool) (fedpool_pool_state{state="unavailable"}) == 1
         for: 1m

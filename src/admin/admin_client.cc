@@ -6,6 +6,7 @@
 #include <set>
 
 #include "admin/cluster_recovery.h"
+#include "admin/fleet_summary.h"
 #include "admin/manager_attempt.h"
 #include "base/credential_identity.h"
 #include "base/log.h"
@@ -147,13 +148,23 @@ Task<Result<proto::RecoveryPlan>> AdminClient::recover_cluster(std::string pool_
 }
 
 Task<Result<ClusterStatus>> AdminClient::get_cluster_status(PoolDetail detail) {
+  return get_cluster_status(detail, list_registered_pools());
+}
+
+Task<Result<ClusterStatus>> AdminClient::get_cluster_status(PoolDetail detail,
+                                                            Task<Result<std::vector<proto::PoolRef>>> listing) {
   Result<std::vector<proto::RackSummary>> racks;
   Result<std::vector<proto::PoolStatus>> pools;
   co_await run_in_parallel(runtime_, 2, 2, [&](size_t index) -> Task<> {
     if (index == 0) racks = co_await fleet_.list_racks();
-    if (index == 1) pools = co_await list_pools(detail);
+    if (index == 1) pools = co_await fetch_pools(detail, std::move(listing));
   });
   FEDPOOL_CO_RETURN_IF_ERROR(racks.status());
+  if (absl::IsUnavailable(pools.status())) {
+    co_return absl::UnavailableError(fmt::format("the pools are unknown (servers: {}): {}",
+                                                 format_state_counts(count_servers_by_state(sum_racks(*racks))),
+                                                 get_message(pools.status())));
+  }
   FEDPOOL_CO_RETURN_IF_ERROR(pools.status());
   co_return ClusterStatus{*std::move(racks), *std::move(pools)};
 }
@@ -237,10 +248,14 @@ Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   co_return statuses.front();
 }
 
-Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail detail, Page* page) {
-  Result<std::vector<proto::PoolRef>> pools = co_await directory_.list_pools();
+Task<Result<std::vector<proto::PoolStatus>>> AdminClient::list_pools(PoolDetail detail) {
+  return fetch_pools(detail, list_registered_pools());
+}
+
+Task<Result<std::vector<proto::PoolStatus>>> AdminClient::fetch_pools(
+    PoolDetail detail, Task<Result<std::vector<proto::PoolRef>>> listing) {
+  const Result<std::vector<proto::PoolRef>> pools = co_await std::move(listing);
   if (!pools.ok()) co_return pools.status();
-  if (page != nullptr) page->select_elements(*pools, &proto::PoolRef::name);
   std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(
       runtime_, endpoint_, *pools, {.requests_confirmation = true, .omits_lists = detail == PoolDetail::kSummary});
   co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);

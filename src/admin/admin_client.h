@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "admin/page.h"
 #include "admin/server_resolver.h"
 #include "admin/slo_report.h"
 #include "base/export_name.h"
@@ -25,6 +24,8 @@ enum class PoolDetail { kFull, kSummary };
 struct ClusterStatus {
   std::vector<proto::RackSummary> racks;
   std::vector<proto::PoolStatus> pools;
+  // The directory does not answer, so `pools` may lack new pools and include deleted ones.
+  bool is_pool_list_outdated = false;
 };
 
 struct VolumeInfo {
@@ -110,6 +111,8 @@ class AdminClient {
   Task<Result<proto::RecoveryPlan>> recover_cluster(std::string pool_name = "",
                                                     std::optional<uint64_t> plan_id = std::nullopt);
   Task<Result<ClusterStatus>> get_cluster_status(PoolDetail detail = PoolDetail::kFull);
+  // `listing` replaces list_registered_pools().
+  Task<Result<ClusterStatus>> get_cluster_status(PoolDetail detail, Task<Result<std::vector<proto::PoolRef>>> listing);
 
   Task<Result<std::vector<proto::ServerRecord>>> list_servers();
   Task<Result<std::vector<proto::ServerRecord>>> select_servers(ServerSelection selection);
@@ -150,7 +153,9 @@ class AdminClient {
   Task<Status> delete_pool(std::string pool_name, bool is_forced = false, std::string* warning = nullptr);
   // These two report the last known values of a pool whose manager is silent.
   Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
-  Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull, Page* page = nullptr);
+  Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull);
+  // Asks only the directory.
+  Task<Result<std::vector<proto::PoolRef>>> list_registered_pools() { return directory_.list_pools(); }
   // Oldest first.
   Task<Result<std::vector<proto::PoolEvent>>> list_pool_events(std::string pool_name);
   // Covers the last `duration`, and more if a recorded period spans its start.
@@ -194,6 +199,8 @@ class AdminClient {
   Task<Status> set_drain(proto::ServerRef server, bool is_draining);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
+  Task<Result<std::vector<proto::PoolStatus>>> fetch_pools(PoolDetail detail,
+                                                           Task<Result<std::vector<proto::PoolRef>>> listing);
   // Fails with kNotFound also while the directory still lists a pool that is being deleted.
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection);
   Task<Result<std::vector<std::string>>> list_outage_effects(const std::vector<proto::ServerRecord>& servers,

@@ -26,25 +26,33 @@ Result<HttpResponse> make_response(const Status& status) {
   return HttpResponse{.status_code = 204};
 }
 
-template <typename Element>
-Result<HttpResponse> make_page_response(const Result<std::vector<Element>>& elements, const Page& page) {
-  Result<HttpResponse> response = make_response(elements);
-  if (response.ok() && !page.next_after_name.empty()) {
-    response->headers["Link"] = fmt::format("<?limit={}&after={}>; rel=\"next\"", page.limit, page.next_after_name);
+HttpResponse make_page_response(const Json& document, const ApiCall& call, const Page& page) {
+  HttpResponse response = make_json_response(document);
+  if (!page.next_after_name.empty()) {
+    response.headers["Link"] = fmt::format("<?limit={}&after={}{}>; rel=\"next\"", page.limit, page.next_after_name,
+                                           call.is_summary ? "&summary=true" : "");
   }
   return response;
 }
 
 template <typename Element, typename NameFunction>
-Result<HttpResponse> make_page_response(Result<std::vector<Element>> elements, Page page, NameFunction get_name) {
-  if (elements.ok()) page.select_elements(*elements, get_name);
-  return make_page_response(elements, page);
+HttpResponse make_list_response(const std::vector<Element>& elements, const ApiCall& call, NameFunction get_name) {
+  Page page = call.page;
+  const Json document = make_json(page.select_elements(elements, get_name));
+  return make_page_response(document, call, page);
 }
 
-template <typename Document>
-Result<HttpResponse> make_metrics_response(const Result<Document>& result) {
-  if (!result.ok()) return result.status();
-  return HttpResponse{.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = format_metrics(*result)};
+HttpResponse make_metrics_response(std::string text) {
+  return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = std::move(text)};
+}
+
+// Adds the age of `cached` to the response that `make_value_response` returns for its value.
+template <typename Value, typename Function>
+Result<HttpResponse> make_cached_response(const Result<CachedValue<Value>>& cached, Function make_value_response) {
+  if (!cached.ok()) return cached.status();
+  HttpResponse response = make_value_response(*cached->value);
+  response.headers["Age"] = std::to_string(cached->age / 1s);
+  return response;
 }
 
 Result<HttpResponse> make_creation_response(const Result<CreateOutcome>& outcome, Json document = Json::object()) {
@@ -66,7 +74,14 @@ TargetChange get_target_change(const ApiCall& call) {
   return change;
 }
 
-Reply get_cluster(const ApiCall& call) { co_return make_response(co_await call.admin.get_cluster_status()); }
+Reply get_cluster(const ApiCall& call) {
+  const PoolDetail detail = call.is_summary ? PoolDetail::kSummary : PoolDetail::kFull;
+  co_return make_cached_response(co_await call.cache.get_cluster_status(detail), [&](const ClusterStatus& status) {
+    Page page = call.page;
+    const Json document = make_json(status, page.select_elements(status.pools, &proto::PoolStatus::name), detail);
+    return make_page_response(document, call, page);
+  });
+}
 
 Reply initialize_cluster(const ApiCall& call) {
   const Result<directory::InitResult> result = co_await call.admin.initialize_cluster();
@@ -88,8 +103,9 @@ ServerSelection select_server(const ApiCall& call) { return {.names = call.names
 ServerSelection select_rack(const ApiCall& call) { return {.rack = call.names[0]}; }
 
 Reply list_servers(const ApiCall& call) {
-  co_return make_page_response(co_await call.admin.list_servers(), call.page,
-                               [](const proto::ServerRecord& record) { return record.server().name(); });
+  co_return make_cached_response(co_await call.cache.list_servers(), [&](const auto& servers) {
+    return make_list_response(servers, call, [](const proto::ServerRecord& record) { return record.server().name(); });
+  });
 }
 
 Reply get_server(const ApiCall& call) {
@@ -142,9 +158,12 @@ Reply cancel_drain(const ApiCall& call) {
 }
 
 Reply list_pools(const ApiCall& call) {
-  Page page = call.page;
-  const Result<std::vector<proto::PoolStatus>> pools = co_await call.admin.list_pools(PoolDetail::kFull, &page);
-  co_return make_page_response(pools, page);
+  co_return make_cached_response(co_await call.cache.get_cluster_status(PoolDetail::kFull),
+                                 [&](const ClusterStatus& status) {
+                                   if (status.is_pool_list_outdated)
+                                     *call.warning = "the directory does not answer, so the list may be outdated";
+                                   return make_list_response(status.pools, call, &proto::PoolStatus::name);
+                                 });
 }
 
 Reply get_pool(const ApiCall& call) { co_return make_response(co_await call.admin.get_pool(call.names[0])); }
@@ -184,7 +203,9 @@ Reply get_volume(const ApiCall& call) {
 }
 
 Reply list_volumes(const ApiCall& call) {
-  co_return make_page_response(co_await call.admin.list_volumes(call.names[0]), call.page, &VolumeInfo::volume_name);
+  const Result<std::vector<VolumeInfo>> volumes = co_await call.admin.list_volumes(call.names[0]);
+  if (!volumes.ok()) co_return volumes.status();
+  co_return make_list_response(*volumes, call, &VolumeInfo::volume_name);
 }
 
 Reply create_volume(const ApiCall& call) {
@@ -223,17 +244,22 @@ Reply revoke_gateway(const ApiCall& call) {
 }
 
 Reply get_cluster_metrics(const ApiCall& call) {
-  co_return make_metrics_response(co_await call.admin.get_cluster_status(PoolDetail::kSummary));
+  const auto cached = co_await call.cache.get_cluster_status(PoolDetail::kSummary);
+  co_return make_cached_response(
+      cached, [&](const ClusterStatus& status) { return make_metrics_response(format_metrics(status, cached->age)); });
 }
 
-Reply get_server_metrics(const ApiCall& call) { co_return make_metrics_response(co_await call.admin.list_servers()); }
+Reply get_server_metrics(const ApiCall& call) {
+  co_return make_cached_response(co_await call.cache.list_servers(),
+                                 [](const auto& servers) { return make_metrics_response(format_metrics(servers)); });
+}
 
 }  // namespace
 
 std::span<const ApiRoute> get_api_routes() {
   static const std::vector<std::string> kPageParameters{"limit", "after"};
   static const std::vector<ApiRoute> kRoutes{
-      {"GET", "/api/v1/cluster", get_cluster},
+      {"GET", "/api/v1/cluster", get_cluster, {}, {}, {"limit", "after", "summary"}},
       {"PUT", "/api/v1/cluster", initialize_cluster},
       {"PUT", "/api/v1/cluster/confirmation", confirm_running_servers},
       {"GET", "/api/v1/cluster/recovery", plan_recovery, {}, {}, {"pool"}},

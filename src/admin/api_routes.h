@@ -4,12 +4,15 @@
 
 #include "admin/admin_client.h"
 #include "admin/http_server.h"
+#include "admin/page.h"
+#include "admin/status_cache.h"
 
 namespace fedpool::admin {
 
 // An authorized request whose path, query and body are valid for its route.
 struct ApiCall {
   AdminClient& admin;
+  StatusCache& cache;
   const rpc::ClusterSecret& secret;
   // The path segments that the route has in braces, in order.
   std::vector<std::string> names;
@@ -19,6 +22,7 @@ struct ApiCall {
   bool is_dry_run = false;
   bool requires_headroom = false;
   bool is_forced = false;
+  bool is_summary = false;
   uint32_t since_s = kDefaultSloDuration / 1s;
   Page page;
   std::string* warning = nullptr;  // Becomes a header of the response.

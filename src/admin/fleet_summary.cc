@@ -1,6 +1,6 @@
 #include "admin/fleet_summary.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <numeric>
 
@@ -161,6 +161,14 @@ StateCounts count_pools_by_state(const std::vector<proto::PoolStatus>& pools) {
     counts.emplace_back(get_state_name(state), std::ranges::count(pools, state, &proto::PoolStatus::state));
   }
   return counts;
+}
+
+std::string format_state_counts(const StateCounts& counts) {
+  std::vector<std::string> items;
+  for (const auto& [state, count] : counts) {
+    if (count > 0 || items.empty()) items.push_back(format_count(count) + " " + state);
+  }
+  return fmt::to_string(fmt::join(items, ", "));
 }
 
 RackLossAssessment assess_rack_loss(const ClusterStatus& status) {

@@ -15,6 +15,11 @@ inline bool has_used_bytes(const proto::PoolStatus& pool) {
   return !pool.manager().empty() && pool.min_copy_count() > 0;
 }
 
+// Requests are pending, and none has completed recently. The delivered p99 is then the time that they have waited.
+inline bool is_waiting(const proto::PoolStatus& pool) {
+  return pool.delivered_iops() == 0 && pool.delivered_p99_us() > 0;
+}
+
 // Returns "healthy", "degraded" or "unavailable".
 std::string get_state_name(proto::PoolState state);
 
@@ -40,6 +45,8 @@ using StateCounts = std::vector<std::pair<std::string, uint64_t>>;
 
 StateCounts count_servers_by_state(const proto::RackSummary& rack);
 StateCounts count_pools_by_state(const std::vector<proto::PoolStatus>& pools);
+// Lists the first state, and the others if their count is not zero: "29 up, 1 down".
+std::string format_state_counts(const StateCounts& counts);
 
 struct RackLossAssessment {
   // The rack with the largest share of the fleet's capacity or IOPS. Empty if no server is running.

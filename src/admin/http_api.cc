@@ -1,5 +1,6 @@
 #include "admin/http_api.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -59,8 +60,10 @@ std::optional<std::vector<std::string>> match_path(const ApiRoute& route, const 
 Status parse_query_value(const std::string& name, const std::string& text, ApiCall& call) {
   if (name == "pool") return validate_name(call.pool_name = text);
   if (name == "after") return validate_name(call.page.after_name = text);
-  const std::map<std::string, bool*> switches{
-      {"dry_run", &call.is_dry_run}, {"force", &call.is_forced}, {"require_headroom", &call.requires_headroom}};
+  const std::map<std::string, bool*> switches{{"dry_run", &call.is_dry_run},
+                                              {"force", &call.is_forced},
+                                              {"require_headroom", &call.requires_headroom},
+                                              {"summary", &call.is_summary}};
   if (switches.contains(name)) {
     const bool is_valid = absl::SimpleAtob(text, switches.at(name));
     return is_valid ? Status() : absl::InvalidArgumentError(name + " must be true or false");
@@ -136,6 +139,10 @@ Task<Result<HttpResponse>> call_route(const ApiRoute& route, ApiCall call, std::
   for (const std::string& name : call.names) FEDPOOL_CO_RETURN_IF_ERROR(validate_name(name));
   FEDPOOL_CO_RETURN_IF_ERROR(parse_query(route, query, call));
   FEDPOOL_CO_RETURN_IF_ERROR(parse_body(route, body, call));
+  // A change that fails or is cancelled may have taken effect too.
+  const absl::Cleanup invalidate_cache = [&] {
+    if (route.method != "GET") call.cache.invalidate();
+  };
   std::string warning;
   call.warning = &warning;
   Result<HttpResponse> response = co_await route.handle_call(call);
@@ -158,8 +165,8 @@ std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret
 
 }  // namespace
 
-Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSecret& secret, HttpRequest request,
-                                       const rpc::SecretKey* previous_key) {
+Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, const rpc::ClusterSecret& secret,
+                                       HttpRequest request, const rpc::SecretKey* previous_key) {
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   const auto& [path, query] = target;
   if (const auto file = find_static_file(path); file && request.method == "GET") co_return *file;
@@ -171,7 +178,7 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, const rpc::ClusterSec
     const std::optional<std::vector<std::string>> names = match_path(route, segments);
     if (names) allowed_methods.push_back(route.method);
     if (!names || route.method != request.method) continue;
-    Result<HttpResponse> response = co_await call_route(route, {admin, secret, *names}, query, request.body);
+    Result<HttpResponse> response = co_await call_route(route, {admin, cache, secret, *names}, query, request.body);
     if (!response.ok())
       co_return make_error_response(get_http_status_code(response.status()), replace_flag_names(response.status()));
     co_return *std::move(response);

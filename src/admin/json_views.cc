@@ -25,6 +25,7 @@ Json make_state_counts(const StateCounts& counts) { return Json::object_t(counts
 
 Json make_rack_totals(const proto::RackSummary& rack) {
   return {{"server_counts", make_state_counts(count_servers_by_state(rack))},
+          {"maintenance_count", rack.maintenance_count()},
           {"no_host_record_count", rack.no_host_record_count()},
           {"advertised", make_resources(rack.advertised_capacity_bytes(), rack.advertised_iops())},
           {"usable", make_resources(get_usable_bytes(rack), get_usable_iops(rack))},
@@ -105,34 +106,38 @@ Json make_json(const proto::MoveStatus& move) {
           {"remaining_ms", move.remaining_ms() == 0 ? Json() : Json(move.remaining_ms())}};
 }
 
-Json make_json(const proto::PoolStatus& pool) {
+Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
   const auto make_volume = [&](const proto::VolumeStatus& volume) { return make_json(make_volume_info(pool, volume)); };
-  Json document = {
-      {"name", pool.name()},
-      {"state", get_state_name(pool.state())},
-      {"reasons", make_array(pool.reasons())},
-      {"warnings", make_array(pool.warnings())},
-      {"manager", pool.manager().empty() ? Json() : Json(pool.manager())},
-      {"members", make_array(pool.members())},
-      {"standbys", make_array(pool.standbys())},
-      {"voters", make_array(pool.voters(), &proto::ServerRef::name)},
-      {"target", make_json(pool.target())},
-      {"granted", make_resources(pool.granted_bytes(), pool.granted_iops())},
-      {"delivered",
-       {{"iops", std::llround(pool.delivered_iops())}, {"p99_ms", make_milliseconds(pool.delivered_p99_us())}}},
-      {"used_bytes", pool.used_bytes()},
-      {"volumes", make_array(pool.volumes(), make_volume)},
-      {"shard_count", pool.shard_count()},
-      {"min_copy_count", pool.min_copy_count()},
-      {"move_count", pool.move_count()},
-      {"moves", make_array(pool.moves(), [](const proto::MoveStatus& move) { return make_json(move); })},
-      {"counters", make_counters(pool.counters())}};
+  Json document = {{"name", pool.name()},
+                   {"state", get_state_name(pool.state())},
+                   {"reasons", make_array(pool.reasons())},
+                   {"warnings", make_array(pool.warnings())},
+                   {"manager", pool.manager().empty() ? Json() : Json(pool.manager())},
+                   {"members", make_array(pool.members())},
+                   {"standbys", make_array(pool.standbys())},
+                   {"voters", make_array(pool.voters(), &proto::ServerRef::name)},
+                   {"target", make_json(pool.target())},
+                   {"granted", make_resources(pool.granted_bytes(), pool.granted_iops())},
+                   {"delivered",
+                    {{"iops", std::llround(pool.delivered_iops())},
+                     {"p99_ms", make_milliseconds(pool.delivered_p99_us())},
+                     {"is_waiting", is_waiting(pool)}}},
+                   {"used_bytes", pool.used_bytes()},
+                   {"volumes", make_array(pool.volumes(), make_volume)},
+                   {"shard_count", pool.shard_count()},
+                   {"min_copy_count", pool.min_copy_count()},
+                   {"move_count", pool.move_count()},
+                   {"moves", make_array(pool.moves(), [](const proto::MoveStatus& move) { return make_json(move); })},
+                   {"counters", make_counters(pool.counters())}};
   if (pool.manager().empty()) {
     for (const char* key : {"delivered", "min_copy_count", "move_count", "moves"}) document[key] = nullptr;
   }
   if (!has_used_bytes(pool)) document["used_bytes"] = nullptr;
   if (!is_from_voter(pool)) {
     for (const char* key : {"standbys", "granted", "volumes", "shard_count", "counters"}) document[key] = nullptr;
+  }
+  if (detail == PoolDetail::kSummary) {
+    for (const char* key : {"members", "standbys", "voters", "volumes", "counters"}) document.erase(key);
   }
   return document;
 }
@@ -193,7 +198,9 @@ Json make_json(const GatewayRevocation& revocation) {
   return {{"closed_link_count", revocation.closed_link_count}, {"silent_servers", revocation.silent_servers}};
 }
 
-Json make_json(const ClusterStatus& status) {
+Json make_json(const ClusterStatus& status) { return make_json(status, status.pools, PoolDetail::kFull); }
+
+Json make_json(const ClusterStatus& status, std::span<const proto::PoolStatus> pools, PoolDetail detail) {
   Json document = make_rack_totals(sum_racks(status.racks));
   document["pool_counts"] = make_state_counts(count_pools_by_state(status.pools));
   const RackLossAssessment assessment = assess_rack_loss(status);
@@ -205,7 +212,8 @@ Json make_json(const ClusterStatus& status) {
     element.update(make_rack_totals(rack));
     return element;
   });
-  document["pools"] = make_json(status.pools);
+  document["is_pool_list_outdated"] = status.is_pool_list_outdated;
+  document["pools"] = make_array(pools, [&](const proto::PoolStatus& pool) { return make_json(pool, detail); });
   return document;
 }
 

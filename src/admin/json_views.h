@@ -3,6 +3,7 @@
 // The JSON documents of `--json` and of the HTTP API. resources/openapi.yaml has their schemas.
 
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "admin/admin_client.h"
 
@@ -18,7 +19,7 @@ Json make_json(const proto::ServerRecord& record);
 Json make_json(const DrainStatus& status);
 Json make_json(const proto::PoolTarget& target);
 Json make_json(const proto::MoveStatus& move);
-Json make_json(const proto::PoolStatus& pool);
+Json make_json(const proto::PoolStatus& pool, PoolDetail detail = PoolDetail::kFull);
 Json make_json(const proto::PoolEvent& event);
 Json make_json(const VolumeInfo& volume);
 Json make_json(const VolumeDetails& details);
@@ -27,14 +28,21 @@ Json make_json(const proto::PoolCredential& credential);
 Json make_json(const GatewayCredential& credential);
 Json make_json(const GatewayRevocation& revocation);
 Json make_json(const ClusterStatus& status);
+// Lists only `pools`, but counts all pools of `status`.
+Json make_json(const ClusterStatus& status, std::span<const proto::PoolStatus> pools, PoolDetail detail);
 Json make_json(const proto::RecoveryPlan& plan);
 inline Json make_json(const std::string& text) { return text; }
 
 template <typename Element>
-Json make_json(const std::vector<Element>& elements) {
+Json make_json(std::span<const Element> elements) {
   Json array = Json::array();
   for (const Element& element : elements) array.push_back(make_json(element));
   return array;
+}
+
+template <typename Element>
+Json make_json(const std::vector<Element>& elements) {
+  return make_json(std::span(elements));
 }
 
 // Returns `document` on one line, followed by a line break.

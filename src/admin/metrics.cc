@@ -130,8 +130,10 @@ void add_server_metrics(MetricSet& metrics, const proto::ServerRecord& record, b
 
 }  // namespace
 
-std::string format_metrics(const ClusterStatus& status) {
+std::string format_metrics(const ClusterStatus& status, Duration age) {
   MetricSet metrics;
+  metrics.add_sample("status_age_seconds", "Time since the gateway asked for these values.", {}, to_seconds(age));
+  metrics.add_sample("pool_list_outdated", "1 if the directory does not answer.", {}, status.is_pool_list_outdated);
   if (const RackLossAssessment assessment = assess_rack_loss(status); !assessment.is_unknown) {
     metrics.add_sample("largest_rack_loss_absorbable",
                        "1 if all copies could be restored after losing the largest rack.", {},

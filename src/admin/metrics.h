@@ -7,7 +7,7 @@
 namespace fedpool::admin {
 
 // Has series per rack and per pool, but none per server.
-std::string format_metrics(const ClusterStatus& status);
+std::string format_metrics(const ClusterStatus& status, Duration age = {});
 std::string format_metrics(const std::vector<proto::ServerRecord>& servers);
 
 }  // namespace fedpool::admin

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,13 +15,13 @@ struct Page {
   std::string next_after_name;  // Set by select_elements() if further elements follow.
 
   template <typename Element, typename NameFunction>
-  void select_elements(std::vector<Element>& elements, NameFunction get_name) {
-    elements.erase(elements.begin(), std::ranges::upper_bound(elements, after_name, {}, get_name));
-    if (elements.size() <= limit) return;
-    const std::string last_name = std::invoke(get_name, elements[limit - 1]);
-    const auto end = std::ranges::upper_bound(elements, last_name, {}, get_name);
-    if (end != elements.end()) next_after_name = last_name;
-    elements.erase(end, elements.end());
+  std::span<const Element> select_elements(const std::vector<Element>& elements, NameFunction get_name) {
+    const std::span<const Element> rest(std::ranges::upper_bound(elements, after_name, {}, get_name), elements.end());
+    if (rest.size() <= limit) return rest;
+    const std::string last_name = std::invoke(get_name, rest[limit - 1]);
+    const auto end = std::ranges::upper_bound(rest, last_name, {}, get_name);
+    if (end != rest.end()) next_after_name = last_name;
+    return {rest.begin(), end};
   }
 };
 

@@ -27,8 +27,9 @@ constexpr Duration kShutdownTimeout = 5s;
 Task<Status> serve_http(Session session) {
   membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
   admin::PreviousCredential previous_credential(session.runtime, fleet, session.secret);
+  admin::StatusCache cache(session.runtime, session.admin);
   admin::HttpServer server(session.runtime, [&](admin::HttpRequest request) {
-    return admin::handle_http_request(session.admin, session.secret, std::move(request),
+    return admin::handle_http_request(session.admin, cache, session.secret, std::move(request),
                                       previous_credential.find_key());
   });
   const Address address = session.arguments.get_text("--http-listen");

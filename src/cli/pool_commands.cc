@@ -42,7 +42,10 @@ Task<Status> set_pool_target(Session session) {
   co_return absl::OkStatus();
 }
 
-Task<Status> list_pools(Session session) { co_return session.print_result(co_await session.admin.list_pools()); }
+Task<Status> list_pools(Session session) {
+  const auto detail = session.arguments.is_enabled("--json") ? admin::PoolDetail::kFull : admin::PoolDetail::kSummary;
+  co_return session.print_result(co_await session.admin.list_pools(detail));
+}
 
 Task<Status> show_pool(Session session) {
   co_return session.print_result(co_await session.admin.get_pool(session.arguments.get_text("NAME")));

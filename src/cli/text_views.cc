@@ -38,15 +38,6 @@ std::string format_names(const Range& range) {
   return format_name_list(names, kMaxListedNameCount);
 }
 
-// Lists the first state, and the others if their count is not zero: "29 up, 1 down".
-std::string format_state_counts(const admin::StateCounts& counts) {
-  std::vector<std::string> items;
-  for (const auto& [state, count] : counts) {
-    if (count > 0 || items.empty()) items.push_back(format_count(count) + " " + state);
-  }
-  return fmt::to_string(fmt::join(items, ", "));
-}
-
 std::string format_time_left(uint64_t remaining_ms) {
   return remaining_ms == 0 ? "-" : format_microseconds(remaining_ms * 1000);
 }
@@ -73,11 +64,13 @@ std::string format_used_size(const proto::PoolStatus& pool) {
 }
 
 std::string format_delivered_iops(const proto::PoolStatus& pool) {
-  return format_measurement(pool, format_count(std::llround(pool.delivered_iops())));
+  return format_measurement(pool,
+                            admin::is_waiting(pool) ? "waiting" : format_count(std::llround(pool.delivered_iops())));
 }
 
 std::string format_delivered_p99(const proto::PoolStatus& pool) {
-  return format_measurement(pool, pool.delivered_p99_us() == 0 ? "-" : format_microseconds(pool.delivered_p99_us()));
+  if (pool.delivered_p99_us() == 0) return format_measurement(pool, "-");
+  return format_measurement(pool, (admin::is_waiting(pool) ? ">" : "") + format_microseconds(pool.delivered_p99_us()));
 }
 
 std::string summarize_moves(const std::vector<proto::PoolStatus>& pools) {
@@ -99,10 +92,15 @@ std::string summarize_moves(const std::vector<proto::PoolStatus>& pools) {
                      remaining_ms == 0 ? "" : ", about " + format_time_left(remaining_ms) + " left");
 }
 
-std::string describe_rack_loss(const admin::RackLossAssessment& assessment) {
+std::string describe_rack_loss(const admin::ClusterStatus& status) {
+  if (status.pools.empty()) return "no pool needs any";
+  const admin::RackLossAssessment assessment = admin::assess_rack_loss(status);
   if (assessment.is_unknown) return "unknown";
   if (assessment.shortfalls.empty()) {
-    return fmt::format("can absorb the loss of the largest rack ({})", assessment.rack);
+    const bool has_outage =
+        std::ranges::count(status.pools, proto::POOL_STATE_UNAVAILABLE, &proto::PoolStatus::state) > 0;
+    return fmt::format("can absorb the loss of the largest rack ({}){}", assessment.rack,
+                       has_outage ? ", except for the unavailable pools" : "");
   }
   return fmt::format("cannot restore all copies after the loss of the largest rack ({}): short of {}", assessment.rack,
                      fmt::join(assessment.shortfalls, " and "));
@@ -158,8 +156,9 @@ std::string format_text(const admin::ClusterStatus& status) {
   }
 
   Table summary({"", ""});
-  summary.add_row({"Servers", fmt::format("{} in {} rack{}", format_state_counts(admin::count_servers_by_state(fleet)),
-                                          status.racks.size(), status.racks.size() == 1 ? "" : "s")});
+  summary.add_row(
+      {"Servers", fmt::format("{} in {} rack{}", admin::format_state_counts(admin::count_servers_by_state(fleet)),
+                              status.racks.size(), status.racks.size() == 1 ? "" : "s")});
   if (!failures.empty()) summary.add_row({"Down", format_names(failures)});
   if (!unanswered.empty()) summary.add_row({"No answer", format_names(unanswered) + "; the sums below omit them"});
   if (!maintenance.empty()) summary.add_row({"Maintenance", format_names(maintenance)});
@@ -173,8 +172,9 @@ std::string format_text(const admin::ClusterStatus& status) {
   summary.add_row({"IOPS", fmt::format("{} of {} granted ({})", format_count(fleet.granted_iops()),
                                        format_count(admin::get_usable_iops(fleet)),
                                        format_percentage(fleet.granted_iops(), admin::get_usable_iops(fleet)))});
-  summary.add_row({"Headroom", describe_rack_loss(admin::assess_rack_loss(status))});
-  summary.add_row({"Pools", format_state_counts(admin::count_pools_by_state(status.pools))});
+  summary.add_row({"Headroom", describe_rack_loss(status)});
+  summary.add_row(
+      {"Pools", status.pools.empty() ? "none" : admin::format_state_counts(admin::count_pools_by_state(status.pools))});
   summary.add_row({"Moves", summarize_moves(status.pools)});
   if (status.pools.empty()) return summary.format_rows();
 

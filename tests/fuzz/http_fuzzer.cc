@@ -42,12 +42,13 @@ void run_input(fuzz::FuzzInput input) {
   const rpc::ClusterSecret secret("the secret of the fuzzer");
   const auto endpoint = rpc::create_endpoint(process, {.secret = secret}).value();
   AdminClient admin(process, *endpoint, {});
+  StatusCache cache(process, admin);
   HttpServer server(process, [&](HttpRequest request) {
     FEDPOOL_CHECK(request.authorization != "trailer", "a trailer has authenticated a request");
     FEDPOOL_CHECK(
         request.target.size() <= HttpServer::kMaxHeaderBytes && request.body.size() <= HttpServer::kMaxBodyBytes,
         "target_bytes={} body_bytes={}", request.target.size(), request.body.size());
-    return handle_http_request(admin, secret, std::move(request));
+    return handle_http_request(admin, cache, secret, std::move(request));
   });
   FEDPOOL_CHECK(server.listen("gateway:80").ok(), "cannot listen");
   const std::string authorization_field =

@@ -6,7 +6,9 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterator
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -150,6 +152,121 @@ def test_shows_drains_and_maintenance(start_cluster: Callable[..., LocalCluster]
     wait_for_text(browser, "servers", "Maintenance ends in")
 
 
+def get_text(browser: Chrome, element_id: str) -> str:
+    return browser.find_element(By.ID, element_id).text
+
+
+def test_blocked_writes_are_waiting_with_a_missed_p99(
+    start_cluster: Callable[..., LocalCluster], browser: Chrome
+) -> None:
+    cluster = start_cluster(3, 3)
+    uri = cluster.create_volume("db", p99="500ms")
+    browser.get(cluster.get_dashboard_url())
+    command = (
+        f"fio --name=load --thread --ioengine=nbd --uri={uri} --rw=randwrite --size=16m --time_based --runtime=300"
+    )
+    with subprocess.Popen(command.split(), stdout=subprocess.DEVNULL) as load:
+        try:
+            wait_until(lambda: cluster.cli.get_pool("db")["delivered"]["iops"] > 0, "writes")
+            cluster.kill_processes(min(set(cluster.server_names) - {cluster.cli.get_pool("db")["manager"]}))
+            wait_for_text(browser, "pools", "waiting")
+            for _ in range(5):
+                cells = list_texts(browser, "tr.pool td")
+                assert cells[5].startswith("waiting") and cells[7].startswith("> ")
+                assert len(list_texts(browser, ".chart.missed")) == 1
+                wait_for_refresh(browser)
+            assert " waiting " in cluster.cli.run("cluster", "status")
+        finally:
+            load.kill()
+
+
+def list_directory_voters(cluster: LocalCluster) -> list[str]:
+    """Without pools, only the directory has voters."""
+    path = "/api/v1/servers/{}/drain"
+    return [
+        name for name in cluster.server_names if json.loads(cluster.fetch_text(path.format(name)))["voter_count"] > 0
+    ]
+
+
+def test_outage_with_a_silent_directory_is_steadily_unavailable(
+    start_cluster: Callable[..., LocalCluster], browser: Chrome
+) -> None:
+    cluster = start_cluster(29, 6)
+    silent_names = wait_until(lambda: len(names := list_directory_voters(cluster)) == 5 and names, "5 directory voters")
+    cluster.create_volume("db")
+    silent_names = list(dict.fromkeys(silent_names + cluster.cli.get_pool("db")["members"] + cluster.server_names))[:22]
+    browser.get(cluster.get_dashboard_url())
+    wait_for_text(browser, "summary", "1 healthy")
+    try:
+        for name in silent_names:
+            cluster.send_signal(name, signal.SIGSTOP)
+        wait_for_text(browser, "health", "1 pool unavailable, directory unavailable, 22 servers down")
+        for _ in range(100):
+            assert get_text(browser, "health").startswith("1 pool unavailable")
+            time.sleep(0.2)
+        assert "Sufficient" not in get_text(browser, "summary")
+        assert "\nfedpool_pool_list_outdated 1\n" in cluster.fetch_text("/metrics")
+        cluster.cli.join = ",".join(f"127.0.0.1:{cluster.base_port + index}" for index in range(29))
+        assert "the pools are unknown (servers: 7 up, 22 down)" in cluster.cli.run_unchecked("cluster", "status").stderr
+    finally:
+        for name in silent_names:
+            cluster.send_signal(name, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_fleet_is_unknown_if_no_server_answers(
+    start_cluster: Callable[..., LocalCluster], browser: Chrome, signal_number: int
+) -> None:
+    cluster = start_cluster(3, 3)
+    cluster.create_volume("db")
+    browser.get(cluster.get_dashboard_url())
+    wait_for_text(browser, "servers", "All servers are up")
+    wait_for_text(browser, "repair-summary", "No data is moving")
+    for name in cluster.server_names:
+        cluster.send_signal(name, signal_number)
+    try:
+        wait_for_text(browser, "health", "state unknown")
+        wait_until(lambda: list_texts(browser, "#servers .split small") == ["unknown"] * 3, "3 unknown servers")
+        assert list_texts(browser, "figcaption strong") == ["?/1"] * 3
+        assert get_cell_color(browser) == "44403c"
+        assert get_text(browser, "repair-summary") == "Unknown"
+    finally:
+        if signal_number == signal.SIGSTOP:
+            cluster.kill_processes(*cluster.server_names)
+
+
+def get_cell_color(browser: Chrome) -> str:
+    """Return the hexadecimal color of the first server in the heat map."""
+    script = "return [...document.querySelector('canvas').getContext('2d').getImageData(10, 10, 1, 1).data]"
+    return bytes(browser.execute_script(script)[:3]).hex()
+
+
+def test_dead_servers_are_a_warning_without_pools(start_cluster: Callable[..., LocalCluster], browser: Chrome) -> None:
+    cluster = start_cluster(9, 3)
+    survivor = wait_until(lambda: list_directory_voters(cluster), "a directory voter")[0]
+    browser.get(cluster.get_dashboard_url())
+    wait_for_text(browser, "health", "healthy")
+    cluster.kill_processes(*[name for name in cluster.server_names if name != survivor][1:])
+    wait_for_text(browser, "health", "7 servers down")
+    assert "healthy" not in browser.find_element(By.ID, "health").get_attribute("class")
+    for text in (get_text(browser, "summary"), cluster.cli.run("cluster", "status")):
+        assert "7 down" in text
+        assert not any(word in text for word in ("healthy", "Sufficient", "can absorb"))
+
+
+def test_failed_rack_hides_no_drain_or_maintenance(start_cluster: Callable[..., LocalCluster], browser: Chrome) -> None:
+    cluster = start_cluster(18, 3)
+    cluster.cli.run("server", "drain", "server-16", "--wait")
+    cluster.cli.run("server", "maintenance", "server-17", "--duration", "1h")
+    cluster.kill_processes(*cluster.server_names[::3])
+    browser.get(cluster.get_dashboard_url())
+    wait_for_text(browser, "server-pager", "of 8 servers")
+    wait_until(
+        lambda: list_texts(browser, "#servers strong")[:2] == ["server-16", "server-17"], "both on the first page"
+    )
+    wait_for_text(browser, "summary", "1 drained, 6 down, 1 running in maintenance")
+
+
 class SyntheticApi:
     """Serves the dashboard with documents for 18,000 servers and 4,000 pools, of which 92 are degraded."""
 
@@ -175,9 +292,10 @@ class SyntheticApi:
             "pools": self.pools,
             "racks": status["racks"] * 15,
             "server_counts": {"up": 17600, "down": 400},
-            "pool_counts": {"healthy": 3908, "degraded": 92},
+            "pool_counts": {"healthy": 3908, "degraded": 92, "unavailable": 0},
         }
         self.write_document("pools/pool-1200/events", [])
+        self.write_document("pools/pool-1200/index.html", self.pools[1200])
         self.publish_documents()
 
     def write_document(self, name: str, document: object) -> None:
@@ -194,6 +312,8 @@ class SyntheticApi:
 class UncachedFileHandler(SimpleHTTPRequestHandler):
     def end_headers(self) -> None:
         self.send_header("Cache-Control", "no-store")
+        if (age_path := Path(self.directory, "api/v1/age")).exists():
+            self.send_header("Age", age_path.read_text())
         super().end_headers()
 
 
@@ -274,6 +394,25 @@ def test_long_name_leaves_the_p99_in_view(api: SyntheticApi, browser: Chrome) ->
         )
         == 0
     )
+
+
+def test_names_with_a_long_common_prefix_are_shown_whole(api: SyntheticApi, browser: Chrome) -> None:
+    for server in api.servers:
+        server["rack"] = f"frankfurt-dc2-row14-{server['rack']}"
+    for pool in api.pools:
+        pool["name"] = f"customer-with-a-long-name-in-frankfurt-production-{pool['name']}"
+    api.publish_documents()
+    wait_for_text(browser, "racks", "frankfurt-dc2-row14-rack-44")
+    wait_for_text(browser, "pools", "production-pool-1200")
+    script = "return [...document.querySelectorAll(arguments[0])].map((box) => box.scrollWidth - box.clientWidth)"
+    assert browser.execute_script(script, "figcaption span, tr.pool button") == [0] * (45 + 25)
+
+
+def test_old_status_shows_its_age_and_no_health(api: SyntheticApi, browser: Chrome) -> None:
+    api.write_document("age", 30)
+    wait_for_text(browser, "update-time", "30 s old")
+    wait_for_text(browser, "health", "state unknown")
+    assert "healthy" not in get_text(browser, "summary") + get_text(browser, "pools")
 
 
 def test_outage_of_the_api_is_an_unknown_state_and_a_gap(api: SyntheticApi, browser: Chrome) -> None:

@@ -39,11 +39,16 @@ class ApiClient:
         encoded_body = body if body is None or isinstance(body, bytes) else json.dumps(body)
         self.connection.request(method, path, encoded_body, {"Authorization": f"Bearer {self.token}"})
         response = self.connection.getresponse()
+        self.headers = response.headers
         content, media_type = response.read().decode(), response.headers.get_content_type()
         assert response.status == expected_status, content
         content = json.loads(content) if media_type == "application/json" else content
         self._validate_response(method.lower(), path.split("?")[0], response.status, media_type, content)
         return content
+
+    def get_next_query(self) -> str:
+        """Return the query of the page after the last response, or an empty string."""
+        return self.headers.get("Link", "").removeprefix("<").partition(">")[0]
 
     def _validate_response(self, method: str, path: str, status: int, media_type: str, content: Any) -> None:
         resolver = jsonschema.RefResolver.from_schema(self.document)
@@ -207,13 +212,29 @@ def test_idle_connections_do_not_exclude_a_client(api: ApiClient, cluster: Local
 def test_pages_cover_the_list_once(api: ApiClient, cluster: LocalCluster) -> None:
     pages, query = [], "?limit=3"
     while query:
-        api.connection.request("GET", f"/api/v1/servers{query}", None, {"Authorization": f"Bearer {api.token}"})
-        response = api.connection.getresponse()
-        pages.append([server["name"] for server in json.load(response)])
-        query = response.headers.get("Link", "").removeprefix("<").partition(">")[0]
+        pages.append([server["name"] for server in api.send_request("GET", f"servers{query}")])
+        query = api.get_next_query()
     names = sorted(cluster.cli.list_servers())  # Another test may have removed one.
     assert pages == [names[start : start + 3] for start in (0, 3, 6)]
     api.send_request("GET", "servers?limit=0", expected_status=400)
+
+
+def test_pages_of_the_cluster_summary_have_all_totals(api: ApiClient) -> None:
+    names = [f"paged-{index}" for index in range(3)]
+    for name in names:
+        api.send_request("PUT", f"pools/{name}", TARGET | {"copies": 1}, expected_status=201)
+        assert name in [pool["name"] for pool in api.send_request("GET", "pools")]
+    full = api.send_request("GET", "cluster")
+    assert all("members" in pool and "volumes" in pool for pool in full["pools"])
+    pools, query = [], "?limit=2&summary=true"
+    while query:
+        page = api.send_request("GET", f"cluster{query}")
+        assert sum(page["pool_counts"].values()) == len(full["pools"])
+        assert 0 < len(page["pools"]) <= 2 and int(api.headers["Age"]) >= 0
+        pools += page["pools"]
+        query = api.get_next_query()
+    assert [pool["name"] for pool in pools] == [pool["name"] for pool in full["pools"]]
+    assert not any("members" in pool or "volumes" in pool for pool in pools)
 
 
 def test_errors_name_fields_instead_of_flags(api: ApiClient) -> None:

@@ -18,12 +18,6 @@ PROMETHEUS_DIRECTORY = REPOSITORY / "build/prometheus/usr/bin"
 ALERT_RULES = (REPOSITORY / "packaging/alerts.yml").read_text()
 
 
-def fetch_text(address: str, path: str, token: str = "") -> str:
-    request = urllib.request.Request(f"http://{address}{path}", headers={"Authorization": f"Bearer {token}"})
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
-        return response.read().decode()
-
-
 @contextmanager
 def run_prometheus(cluster: LocalCluster, directory: Path) -> Iterator[str]:
     """Yield the address of a Prometheus that scrapes the cluster and fires its alerts without a delay."""
@@ -59,18 +53,17 @@ def run_prometheus(cluster: LocalCluster, directory: Path) -> Iterator[str]:
 
 def query_label(address: str, expression: str, label: str) -> set[str]:
     try:
-        response = fetch_text(address, f"/api/v1/query?query={urllib.parse.quote(expression)}")
+        url = f"http://{address}/api/v1/query?query={urllib.parse.quote(expression)}"
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=60) as response:
+            document = json.load(response)
     except OSError:  # Prometheus is still starting.
         return set()
-    return {series["metric"][label] for series in json.loads(response)["data"]["result"]}
+    return {series["metric"][label] for series in document["data"]["result"]}
 
 
 def test_metrics_are_well_formed_and_documented(cluster: LocalCluster) -> None:
     cluster.create_volume("db")
-    metrics = "".join(
-        fetch_text(cluster.http_address, path, cluster.get_read_only_token())
-        for path in ("/metrics", "/metrics/servers")
-    )
+    metrics = "".join(cluster.fetch_text(path) for path in ("/metrics", "/metrics/servers"))
     subprocess.run([PROMETHEUS_DIRECTORY / "promtool", "check", "metrics"], input=metrics, text=True, check=True)
     exported, documented, alerted = (
         set(re.findall(r"(fedpool_\w+?)(?:_bucket|_sum|_count)?\b", text))

@@ -4,6 +4,7 @@ import os
 import select
 import signal
 import tempfile
+import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -65,6 +66,13 @@ class LocalCluster:
 
     def get_read_only_token(self) -> str:
         return self.cli.run("secret", "token", "--read-only").strip()
+
+    def fetch_text(self, path: str) -> str:
+        """Return the body of a GET request to the gateway."""
+        headers = {"Authorization": f"Bearer {self.get_read_only_token()}"}
+        request = urllib.request.Request(f"http://{self.http_address}{path}", headers=headers)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
+            return str(response.read().decode())
 
     def get_dashboard_url(self) -> str:
         return f"http://{self.http_address}/#token={self.get_read_only_token()}"

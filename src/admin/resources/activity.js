@@ -17,14 +17,25 @@ function createMoveEntry(move) {
   return setKey(entry, `${move.poolName}/${move.shard_index}`);
 }
 
+function describeAbsentMoves(pools) {
+  return pools.some((pool) => pool.manager === null) ? "Unknown without a manager" : "No data is moving";
+}
+
+// `pools` is null if their state is unknown.
 export function renderMoves(pools) {
+  if (pools === null) {
+    updateChildren(getElement("repair-summary"), "Unknown");
+    updateChildren(getElement("moves"));
+    return;
+  }
   const moves = pools.flatMap((pool) => (pool.moves ?? []).map((move) => ({ poolName: pool.name, ...move })));
   const moveCount = pools.reduce((sum, pool) => sum + (pool.move_count ?? 0), 0);
   const remainingBytes = moves.reduce((sum, move) => sum + move.remaining_bytes, 0);
   const isCopying = (move) => move.copied_bytes > 0 && move.remaining_bytes > 0;
   moves.sort((left, right) => isCopying(right) - isCopying(left));
-  updateChildren(getElement("repair-summary"),
-    moveCount > 0 ? `${formatPlural(moveCount, "move")}, ${formatSize(remainingBytes)} to copy` : "No data is moving");
+  updateChildren(getElement("repair-summary"), moveCount > 0
+    ? `${formatPlural(moveCount, "move")}, ${formatSize(remainingBytes)} to copy`
+    : describeAbsentMoves(pools));
   updateChildren(getElement("moves"), ...moves.slice(0, MAX_ENTRY_COUNT).map(createMoveEntry));
 }
 

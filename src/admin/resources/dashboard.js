@@ -4,7 +4,7 @@ import { renderEvents, renderMoves } from "./activity.js";
 import { getElement } from "./elements.js";
 import { handlePointerEvent, renderHeatMap } from "./heat_map.js";
 import { PagedList } from "./paged_list.js";
-import { recordPoolHistory, renderPools } from "./pools.js";
+import { recordPoolHistory, renderPools, renderUnknownPools } from "./pools.js";
 import { renderServers } from "./servers.js";
 import { renderSummary, renderUnknownSummary } from "./summary.js";
 import { updateChildren } from "./update.js";
@@ -15,16 +15,19 @@ const SERVER_POLL_DELAY_MS_PER_SERVER = 0.25;
 const REQUEST_TIMEOUT_MS = 30e3;
 // The state counts as unknown once a request for it has been pending this long.
 const MAX_STATE_DELAY_MS = 5e3;
+// An older document is no evidence of health.
+const MAX_STATE_AGE_S = 10;
 // A much longer token would exceed the gateway's header limit, and get no 401.
 const MAX_TOKEN_LENGTH = 1024;
 const NO_RESPONSE_MESSAGE = "the gateway does not answer";
 const POOL_PAGE_SIZE = 25;
 const SERVER_PAGE_SIZE = 5;
+const UNKNOWN_POOL_VALUES = { state: "unknown", reasons: [], warnings: [], manager: null, delivered: null };
 
 let pools = [];
 let servers = [];
-let serverUpdateTime = -Infinity;
 let selectedPoolName = null;
+let selectedPoolMembers = null;
 let listedServers = [];
 let drainsByName = new Map();
 const errorsByResource = new Map();
@@ -43,17 +46,19 @@ function setToken(token) {
   showLogin(false);
 }
 
+const getResourceName = (path) => path.split("?")[0].split("/").at(-1);
+
 function rejectToken() {
   sessionStorage.removeItem("token");
   showLogin(true);
   throw new Error("the token is not valid");
 }
 
-// Returns the document, or null after showing the error. `handleError` replaces the error banner.
+// Returns the document and its age in seconds, or null after showing the error. `handleError` replaces the error banner.
 async function fetchDocument(path, handleError = null) {
   const token = sessionStorage.getItem("token");
   if (token === null) return null;
-  const resource = path.split("/").at(-1);
+  const resource = getResourceName(path);
   try {
     if (token.length > MAX_TOKEN_LENGTH) rejectToken();
     const response = await fetch(`api/v1/${path}`, {
@@ -64,7 +69,7 @@ async function fetchDocument(path, handleError = null) {
     const body = await response.json();
     if (!response.ok) throw new Error(body.error.message);
     errorsByResource.delete(resource);
-    return body;
+    return { body, ageS: Number(response.headers.get("Age")) };
   } catch (error) {
     // fetch() reports a network error as a TypeError.
     const message = ["TimeoutError", "TypeError"].includes(error.name) ? NO_RESPONSE_MESSAGE : error.message;
@@ -74,6 +79,20 @@ async function fetchDocument(path, handleError = null) {
   } finally {
     renderErrors();
   }
+}
+
+// Like fetchDocument(), but calls `showUnknown` after an error, and while the request is late.
+async function fetchState(path, showUnknown) {
+  const resource = getResourceName(path);
+  const timer = setInterval(() => {
+    if (!errorsByResource.has(resource)) errorsByResource.set(resource, "the status request is still pending");
+    renderErrors();
+    showUnknown();
+  }, MAX_STATE_DELAY_MS);
+  const state = await fetchDocument(path);
+  clearInterval(timer);
+  if (state === null) showUnknown();
+  return state;
 }
 
 function renderErrors() {
@@ -89,22 +108,26 @@ function renderPoolTable() {
 function renderFleet() {
   const { matches, page } = renderServers(serverList, servers, drainsByName);
   listedServers = page;
-  const highlightedNames = serverList.filter === ""
-    ? pools.find((pool) => pool.name === selectedPoolName)?.members
-    : matches.map((server) => server.name);
+  const highlightedNames = serverList.filter === "" ? selectedPoolMembers : matches.map((server) => server.name);
   renderHeatMap(servers, highlightedNames ? new Set(highlightedNames) : null);
 }
 
+function showUnknownServers() {
+  servers = servers.map((server) => ({ ...server, state: "unknown", maintenance_ms: 0 }));
+  renderFleet();
+}
+
 async function refreshServers() {
-  const latestServers = await fetchDocument("servers");
-  if (latestServers !== null) [servers, serverUpdateTime] = [latestServers, performance.now()];
+  const state = await fetchState("servers", showUnknownServers);
+  if (state === null) return;
+  servers = state.body;
   renderFleet();
 }
 
 async function refreshDrains() {
   const names = listedServers.filter((server) => server.state === "draining").map((server) => server.name);
   const drains = await Promise.all(names.map((name) => fetchDocument(`servers/${encodeURIComponent(name)}/drain`)));
-  drainsByName = new Map(names.map((name, index) => [name, drains[index]]));
+  drainsByName = new Map(names.map((name, index) => [name, drains[index]?.body]));
   if (names.length === 0) errorsByResource.delete("drain");
   else renderServers(serverList, servers, drainsByName);
 }
@@ -119,41 +142,46 @@ function setPools(latestPools) {
 
 function showUnknownState() {
   if (!getElement("login").hidden) return;
-  renderUnknownSummary(performance.now() < serverUpdateTime + MAX_STATE_DELAY_MS ? servers : null);
-  if (pools.length > 0) setPools(pools.map((pool) => ({ ...pool, state: "unknown", manager: null, delivered: null })));
+  renderUnknownSummary(servers);
+  if (pools.length > 0) setPools(pools.map((pool) => ({ ...pool, ...UNKNOWN_POOL_VALUES })));
+  else renderUnknownPools();
+  renderMoves(null);
 }
 
 async function refreshCluster() {
-  const timer = setInterval(() => {
-    if (!errorsByResource.has("cluster")) errorsByResource.set("cluster", "the status request is still pending");
-    renderErrors();
-    showUnknownState();
-  }, MAX_STATE_DELAY_MS);
-  const cluster = await fetchDocument("cluster");
-  clearInterval(timer);
-  if (cluster === null) {
+  const state = await fetchState("cluster?summary=true", showUnknownState);
+  if (state === null) return;
+  const { body: cluster, ageS } = state;
+  const time = new Date(Date.now() - 1e3 * ageS).toLocaleTimeString();
+  getElement("update-time").textContent = `Updated ${time}${ageS > 1 ? `, ${ageS} s old` : ""}`;
+  if (ageS > MAX_STATE_AGE_S && cluster.pool_counts.unavailable === 0) {
     showUnknownState();
     return;
   }
   renderSummary(cluster);
   setPools(cluster.pools);
-  getElement("update-time").textContent = `Updated ${new Date().toLocaleTimeString()}`;
 }
 
-async function refreshEvents() {
+async function refreshSelectedPool() {
   const poolName = selectedPoolName;
+  if (poolName === null) return;
   let errorMessage = null;
-  const handleError = (message) => { errorMessage = message; };
-  const events = poolName === null ? [] : await fetchDocument(`pools/${poolName}/events`, handleError);
-  if (poolName === selectedPoolName) renderEvents(poolName, events ?? [], errorMessage);
+  const [events, pool] = await Promise.all([
+    fetchDocument(`pools/${poolName}/events`, (message) => { errorMessage = message; }),
+    fetchDocument(`pools/${poolName}`, () => {}),
+  ]);
+  if (poolName !== selectedPoolName) return;
+  renderEvents(poolName, events?.body ?? [], errorMessage);
+  selectedPoolMembers = pool?.body.members ?? null;
+  renderFleet();
 }
 
 function selectPool(poolName) {
-  selectedPoolName = poolName;
+  [selectedPoolName, selectedPoolMembers] = [poolName, null];
   renderPoolTable();
   renderFleet();
   renderEvents(poolName, []);
-  refreshEvents();
+  refreshSelectedPool();
 }
 
 async function pollForever(refresh, getDelayMs = () => 0) {
@@ -187,12 +215,16 @@ getElement("racks").onpointermove = getElement("racks").onpointerleave = handleP
 getElement("heat-metric").onchange = renderFleet;
 addEventListener("resize", renderFleet);
 // A hidden page does not poll.
-document.addEventListener("visibilitychange", () => { if (document.hidden) showUnknownState(); });
+document.addEventListener("visibilitychange", () => {
+  if (!document.hidden) return;
+  showUnknownServers();
+  showUnknownState();
+});
 addEventListener("hashchange", readTokenFromUrl);
 
 readTokenFromUrl();
 showLogin(sessionStorage.getItem("token") === null);
 pollForever(refreshCluster);
-pollForever(refreshEvents);
+pollForever(refreshSelectedPool);
 pollForever(refreshDrains);
 pollForever(refreshServers, () => servers.length * SERVER_POLL_DELAY_MS_PER_SERVER);

@@ -1,7 +1,7 @@
 // One canvas per rack and one cell per server, so that the number of elements does not grow with the servers.
 
 import { compareNames, createElement, formatPercentage, getElement, setKey } from "./elements.js";
-import { SERVER_METRICS, describeServer } from "./servers.js";
+import { SERVER_METRICS, describeServer, getServerGroup } from "./servers.js";
 import { updateChildren } from "./update.js";
 
 const MIN_RACK_WIDTH = 100;
@@ -27,9 +27,9 @@ function createColorScale(getMetric) {
   const stateColors = { draining, drained, unknown, down, maintenance: drained };
   const steps = Array.from({ length: COLOR_STEP_COUNT + 1 },
     (_, step) => `color-mix(in srgb, ${high} ${formatPercentage(step / COLOR_STEP_COUNT)}, ${low})`);
-  return (server) => server.state === "up"
+  return (server) => getServerGroup(server) === "up"
     ? steps[Math.round(COLOR_STEP_COUNT * Math.min(1, getMetric(server)))]
-    : stateColors[server.state] ?? impaired;
+    : stateColors[getServerGroup(server)] ?? impaired;
 }
 
 // All racks get the same grid, which is about square for the largest rack.
@@ -70,12 +70,14 @@ function createRack([name, servers]) {
   canvas.width = grid.columnCount * grid.cellSize * devicePixelRatio;
   canvas.height = Math.ceil(servers.length / grid.columnCount) * grid.cellSize * devicePixelRatio;
   canvas.style.width = `${grid.columnCount * grid.cellSize}px`;
-  const downCount = servers.filter((server) => server.state === "down").length;
-  const count = downCount > 0
-    ? createElement("strong", "unavailable", `${servers.length - downCount}/${servers.length}`)
+  const [downCount, unknownCount] =
+    ["down", "unknown"].map((state) => servers.filter((server) => server.state === state).length);
+  const runningCount = unknownCount > 0 ? "?" : servers.length - downCount;
+  const count = downCount + unknownCount > 0
+    ? createElement("strong", downCount > 0 ? "unavailable" : "degraded", `${runningCount}/${servers.length}`)
     : createElement("small", "", `${servers.length}`);
   const caption = createElement("figcaption", "split", createElement("span", "", name), count);
-  caption.title = `${name}: ${downCount} of ${servers.length} servers down`;
+  caption.title = `${name}: ${downCount} of ${servers.length} servers down, ${unknownCount} unknown`;
   return setKey(createElement("figure", "", caption, canvas), name);
 }
 

@@ -11,10 +11,18 @@ paths:
   /api/v1/cluster:
     get:
       operationId: getCluster
-      summary: Get the totals, racks and pools.
+      summary: Get the totals, racks and pools. A page has some of the pools, with all totals and racks.
+      parameters:
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/after"}
+        - name: summary
+          in: query
+          description: Omit the members, standbys, voters, volumes and counters of each pool.
+          schema: {type: boolean}
       responses:
         "200":
           description: Success.
+          headers: {Age: {$ref: "#/components/headers/Age"}, Link: {$ref: "#/components/headers/Link"}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
         default: {$ref: "#/components/responses/Error"}
     put:
@@ -57,6 +65,7 @@ paths:
       responses:
         "200":
           description: Success.
+          headers: {Age: {$ref: "#/components/headers/Age"}, Link: {$ref: "#/components/headers/Link"}}
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Server"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/servers/{server}:
@@ -166,7 +175,8 @@ paths:
       summary: List the pools.
       responses:
         "200":
-          description: Success.
+          description: Success. The header Fedpool-Warning corresponds to is_pool_list_outdated of the cluster.
+          headers: {Age: {$ref: "#/components/headers/Age"}, Link: {$ref: "#/components/headers/Link"}}
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Pool"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}:
@@ -366,6 +376,9 @@ components:
       in: query
       description: Limit the plan to this pool and the directory.
       schema: {$ref: "#/components/schemas/Name"}
+  headers:
+    Age: {description: Whole seconds since the gateway asked the cluster for these values., schema: {type: integer}}
+    Link: {description: "The next page, if there is one, with rel=next.", schema: {type: string}}
   responses:
     RecoveryPlan:
       description: Success.
@@ -375,6 +388,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Creation"}}}
     Metrics:
       description: Prometheus text exposition.
+      headers: {Age: {$ref: "#/components/headers/Age"}}
       content: {text/plain: {schema: {type: string}}}
     Error:
       description: >-
@@ -529,11 +543,14 @@ components:
       required: [iops, p99_ms]
       properties:
         iops: {type: integer}
-        p99_ms: {type: number, description: "0 without traffic."}
+        p99_ms: {type: number, description: "0 without traffic. A request that has waited for 1 s counts with its age."}
+        is_waiting: {type: boolean, description: "Requests are pending, and none has completed in the last second."}
     Pool:
+      allOf: [{$ref: "#/components/schemas/PoolSummary"}, {required: [members, standbys, voters, volumes, counters]}]
+    PoolSummary:
       type: object
-      required: [name, state, reasons, warnings, manager, members, standbys, voters, target, granted, delivered,
-        used_bytes, volumes, shard_count, min_copy_count, move_count, moves, counters]
+      required: [name, state, reasons, warnings, manager, target, granted, delivered, used_bytes, shard_count,
+        min_copy_count, move_count, moves]
       properties:
         name: {type: string}
         state: {type: string, enum: [healthy, degraded, unavailable]}
@@ -568,6 +585,7 @@ components:
       properties:
         name: {type: string}
         server_counts: {$ref: "#/components/schemas/Counts"}
+        maintenance_count: {type: integer, description: "Servers in a maintenance window, running or not."}
         no_host_record_count: {type: integer, description: "Running servers that cannot keep their host record."}
         advertised: {$ref: "#/components/schemas/Resources"}
         usable: {$ref: "#/components/schemas/Resources"}
@@ -585,6 +603,7 @@ components:
       required: [server_counts, advertised, granted, used_bytes, pool_counts, largest_rack_loss, racks, pools]
       properties:
         server_counts: {$ref: "#/components/schemas/Counts"}
+        maintenance_count: {type: integer, description: "Servers in a maintenance window, running or not."}
         no_host_record_count: {type: integer, description: "Running servers that cannot keep their host record."}
         advertised: {$ref: "#/components/schemas/Resources"}
         usable: {$ref: "#/components/schemas/Resources"}
@@ -593,7 +612,13 @@ components:
         pool_counts: {$ref: "#/components/schemas/Counts"}
         largest_rack_loss: {$ref: "#/components/schemas/RackLoss"}
         racks: {type: array, items: {$ref: "#/components/schemas/Rack"}}
-        pools: {type: array, items: {$ref: "#/components/schemas/Pool"}}
+        is_pool_list_outdated:
+          type: boolean
+          description: The directory does not answer, so the pools are those that it listed last.
+        pools:
+          type: array
+          description: Without summary=true, each element is a Pool.
+          items: {$ref: "#/components/schemas/PoolSummary"}
     ServerRefs:
       type: array
       items:

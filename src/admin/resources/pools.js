@@ -45,6 +45,8 @@ function splitAtGaps(history, field) {
   return runs.filter((run) => run.length > 0);
 }
 
+const isP99Missed = (pool) => pool.delivered?.p99_ms > pool.target.p99_ms;
+
 function createChart(pool, field) {
   const history = historyByPool.get(pool.name);
   const target = pool.target[field];
@@ -58,7 +60,7 @@ function createChart(pool, field) {
     return [createShape("polygon", { points: area.join(" ") }),
       createShape("polyline", { points: [points[0], ...points].join(" ") })];
   });
-  const isMissed = field === "p99_ms" && pool.delivered?.[field] > target;
+  const isMissed = field === "p99_ms" && isP99Missed(pool);
   return createShape("svg", { class: isMissed ? "chart missed" : "chart", width: CHART_WIDTH, height: CHART_HEIGHT },
     createShape("line", { x1: 0, x2: CHART_WIDTH, y1: getY(target), y2: getY(target) }), ...shapes);
 }
@@ -67,19 +69,24 @@ function createRows(pool, isSelected) {
   const { target, delivered } = pool;
   const createNote = (text) => createElement("small", "", text);
   const formatMeasurement = (formatValue) => (pool.manager === null ? "?" : formatValue());
-  // Requests that wait for an unavailable shard have no latency yet.
-  const textWithoutLatency = pool.state === "unavailable" ? "?" : "idle";
+  const formatIops = () =>
+    delivered.is_waiting ? createElement("strong", "unavailable", "waiting") : formatCount(delivered.iops);
+  const formatP99 = () => {
+    // The requests of an unavailable pool may not reach its manager.
+    if (delivered.p99_ms === 0) return pool.state === "unavailable" ? "?" : "idle";
+    const text = `${delivered.is_waiting ? "> " : ""}${formatDuration(delivered.p99_ms)}`;
+    return isP99Missed(pool) ? createElement("strong", "unavailable", text) : text;
+  };
   const cells = [
-    [Object.assign(createElement("button", "", pool.name), { title: pool.name })],
+    [createElement("button", "", pool.name)],
     [createElement("span", `badge ${pool.state}`, pool.state)],
     [`${formatMeasurement(() => pool.min_copy_count)} of ${target.copies}`],
     [formatMeasurement(() => pool.used_bytes === null ? "?" : formatSize(pool.used_bytes)),
       createNote(`of ${formatSize(target.capacity_bytes)}`)],
     [createChart(pool, "iops")],
-    [formatMeasurement(() => formatCount(delivered.iops)), createNote(`of ${formatCount(target.iops)}`)],
+    [formatMeasurement(formatIops), createNote(`of ${formatCount(target.iops)}`)],
     [createChart(pool, "p99_ms")],
-    [formatMeasurement(() => delivered.p99_ms ? formatDuration(delivered.p99_ms) : textWithoutLatency),
-      createNote(`of ${formatDuration(target.p99_ms)}`)],
+    [formatMeasurement(formatP99), createNote(`of ${formatDuration(target.p99_ms)}`)],
   ];
   const row = createElement("tr", isSelected ? "pool selected" : "pool",
     ...cells.map((children) => createElement("td", "", ...children)));
@@ -98,6 +105,8 @@ function describeRows(poolCount, page) {
 const comparePools = (left, right) => STATE_RANKS[left.state] - STATE_RANKS[right.state] ||
   (right.warnings.length > 0) - (left.warnings.length > 0) || right.target.iops - left.target.iops ||
   compareNames(left.name, right.name);
+
+export const renderUnknownPools = () => updateChildren(getElement("pool-note"), "The pools are unknown.");
 
 export function renderPools(list, pools, selectedName) {
   const page = list.selectPage(list.findMatches(pools, comparePools));

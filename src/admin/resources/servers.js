@@ -12,10 +12,8 @@ export const SERVER_METRICS = {
   used: (server) => getFraction(server.used_bytes, server.advertised.capacity_bytes),
 };
 
-// A failed rack must not push the few servers that need an operator off the first page.
-const STATE_RANKS = { down: 1, drained: 2, up: 3 };
-const compareServers = (left, right) =>
-  (STATE_RANKS[left.state] ?? 0) - (STATE_RANKS[right.state] ?? 0) || compareNames(left.name, right.name);
+// A server that still runs in its maintenance window belongs to that group.
+export const getServerGroup = (server) => server.state === "up" && server.maintenance_ms > 0 ? "maintenance" : server.state;
 
 export function describeServer(server) {
   const formatMetric = (name) => formatPercentage(SERVER_METRICS[name](server));
@@ -47,9 +45,12 @@ function createServerEntry(server, drain) {
 
 // Returns the servers that match the filter, and those of them on the present page.
 export function renderServers(list, servers, drainsByName) {
-  const isListed = (server) => list.filter !== "" || server.state !== "up" || server.maintenance_ms > 0;
-  const candidates = servers.filter(isListed);
-  const matches = list.findMatches(candidates, compareServers);
+  const candidates = servers.filter((server) => list.filter !== "" || getServerGroup(server) !== "up");
+  const groups = Map.groupBy(candidates, getServerGroup);
+  // A failed rack must not push the few servers of another state off the first page.
+  const compareGroups = (left, right) => groups.get(left).length - groups.get(right).length || compareNames(left, right);
+  const matches = list.findMatches(candidates, (left, right) =>
+    compareGroups(getServerGroup(left), getServerGroup(right)) || compareNames(left.name, right.name));
   const page = list.selectPage(matches);
   const entries = page.map((server) => createServerEntry(server, drainsByName.get(server.name)));
   const note = createElement("li", "muted", list.filter === "" ? "All servers are up." : "No server matches the filter.");

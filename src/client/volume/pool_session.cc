@@ -30,7 +30,8 @@ PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, Layo
       fetch_layout_(std::move(fetch_layout)),
       budget_(gateway.runtime, gateway.budgets.acquire_value(PoolId{layout.pool_id()})),
       layout_changed_(gateway.runtime),
-      reporter_(gateway.runtime, gateway.endpoint.get_round_trip(), std::bind_front(&PoolSession::send_report, this)) {
+      reporter_(gateway.runtime, gateway.endpoint.get_round_trip(), std::bind_front(&PoolSession::send_report, this),
+                std::bind_front(&PoolSession::sample_pending_requests, this)) {
   for (BulkWindow* window : {&read_window_, &write_window_}) gateway.router.get_delay_prober().add_listener(*window);
   context_.request_layout = [this] {
     if (refresh_.is_empty()) refresh_.spawn(refresh_layout());
@@ -132,8 +133,17 @@ void PoolSession::check_pending_requests() {
   for (const PendingRequest& request : pending_requests_) {
     if (get_runtime().get_time() < request.start_time + kMinPendingAge) break;
     record_if_overdue(request);
+    reporter_.resume_reports();
   }
   if (!pending_requests_.empty()) pending_request_timer_.start_after(kPendingCheckInterval);
+}
+
+bool PoolSession::sample_pending_requests(TrafficMeter& meter) {
+  for (const PendingRequest& request : pending_requests_) {
+    if (get_runtime().get_time() < request.start_time + kMinPendingAge) break;
+    if (request.get_latency() >= kMinPendingAge) meter.record_pending_request(request.io_units, request.get_latency());
+  }
+  return !pending_requests_.empty();
 }
 
 Task<> PoolSession::refresh_layout() {

@@ -72,6 +72,7 @@ class PoolSession {
  private:
   void record_if_overdue(const PendingRequest& request);
   void check_pending_requests();
+  bool sample_pending_requests(TrafficMeter& meter);
   Task<> refresh_layout();
   Task<> verify_maps();
   // Returns whether it has discarded a locator.

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <utility>
 
 #include "pool/state/slo_history.h"
@@ -28,7 +29,11 @@ void TrafficMeter::record_request(const RequestSample& sample, Duration target_p
   const int count_index = std::clamp(exponent - pool::kFirstLatencyExponent, 0, pool::kLatencyBucketCount - 1);
   if (count_index >= counts_.latency_counts_size()) counts_.mutable_latency_counts()->Resize(count_index + 1, 0);
   ++(*counts_.mutable_latency_counts())[count_index];
-  const double unit_latency_us = to_seconds(sample.latency) * 1e6 / std::max(1.0, sample.io_units);
+  add_to_histogram(sample.io_units, sample.latency);
+}
+
+void TrafficMeter::add_to_histogram(double io_units, Duration latency) {
+  const double unit_latency_us = to_seconds(latency) * 1e6 / std::max(1.0, io_units);
   const auto bucket = static_cast<size_t>(std::log2(std::max(1.0, unit_latency_us)) * kBucketsPerOctave);
   ++latency_histogram_[std::min(bucket, latency_histogram_.size() - 1)];
 }
@@ -43,7 +48,7 @@ void TrafficMeter::record_shard_units(uint32_t shard_index, double io_units) {
 }
 
 proto::ReportTrafficRequest TrafficMeter::take_report() {
-  const uint64_t request_count = counts_.read_count() + counts_.write_count();
+  const uint64_t request_count = std::reduce(latency_histogram_.begin(), latency_histogram_.end(), uint64_t{0});
   size_t bucket_count = 0;
   for (uint64_t included_count = 0; included_count * 100 < request_count * 99;) {
     included_count += latency_histogram_[bucket_count++];

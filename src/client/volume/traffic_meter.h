@@ -21,6 +21,8 @@ class TrafficMeter {
   void record_request(const RequestSample& sample, Duration target_p99);
   // For a request within the budget that has exceeded the target and has no result.
   void record_overdue_request();
+  // Counts a request without a result in the next p99, with its latency so far.
+  void record_pending_request(double io_units, Duration latency) { add_to_histogram(io_units, latency); }
   void record_shard_units(uint32_t shard_index, double io_units);
   [[nodiscard]] bool is_empty() const {
     return counts_.read_count() + counts_.write_count() + counts_.late_count() == 0;
@@ -30,6 +32,8 @@ class TrafficMeter {
 
  private:
   static constexpr int kBucketsPerOctave = 8;
+
+  void add_to_histogram(double io_units, Duration latency);
 
   proto::ReportTrafficRequest counts_;
   std::array<uint32_t, 26 * kBucketsPerOctave> latency_histogram_{};  // Per I/O unit, from 1 us to 67 s.

@@ -32,10 +32,12 @@ void add_report_counts(proto::ReportTrafficRequest& report, const proto::ReportT
 
 }  // namespace
 
-TrafficReporter::TrafficReporter(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, Sender send_report)
+TrafficReporter::TrafficReporter(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, Sender send_report,
+                                 PendingSampler sample_pending)
     : runtime_(runtime),
       round_trip_(round_trip),
       send_report_(std::move(send_report)),
+      sample_pending_(std::move(sample_pending)),
       session_id_(runtime.get_random()()),
       changed_(runtime) {
   tasks_.spawn(run_reports());
@@ -49,6 +51,10 @@ void TrafficReporter::record_request(const RequestSample& sample) {
 void TrafficReporter::record_overdue_request() {
   if (meter_.is_empty()) changed_.notify_all();
   meter_.record_overdue_request();
+}
+
+void TrafficReporter::resume_reports() {
+  if (!std::exchange(has_traffic_, true)) changed_.notify_all();
 }
 
 void TrafficReporter::record_blocking_member(GrantId grant_id) {
@@ -80,18 +86,19 @@ void TrafficReporter::request_prompt_report() {
 
 Task<> TrafficReporter::run_reports() {
   // An empty report follows the last one with requests, so that the manager can tell idleness from a stall.
-  for (bool had_requests = false;;) {
+  while (true) {
     const TimePoint idle_end_time = connection_counts_.empty() && undelivered_.empty() && unrecorded_.empty()
                                         ? TimePoint::max()
                                         : runtime_.get_time() + pool::kAttachmentReportInterval - kReportInterval;
-    while (!had_requests && !is_report_urgent_ && meter_.is_empty() && blocking_grant_ids_.empty() &&
+    while (!has_traffic_ && !is_report_urgent_ && meter_.is_empty() && blocking_grant_ids_.empty() &&
            (was_delivered_ || (connection_counts_.empty() && delivered_sequence_ >= detachment_sequence_))) {
       if (!co_await changed_.wait_until(idle_end_time)) break;
     }
     const TimePoint start_time = runtime_.get_time();
     const TimePoint deadline = co_await wait_for_interval_end();
+    const bool has_pending_request = sample_pending_(meter_);
     proto::ReportTrafficRequest report = take_report(runtime_.get_time() - start_time, runtime_.get_time() - deadline);
-    had_requests = pool::has_requests(report);
+    has_traffic_ = has_pending_request || pool::has_requests(report);
     tasks_.spawn(deliver_report(std::move(report)));
   }
 }

@@ -21,12 +21,17 @@ class TrafficReporter {
   using Receipt = std::optional<proto::ReportTrafficRequest::Response>;
   // Adds the fields that depend on the layout.
   using Sender = std::function<Task<Receipt>(proto::ReportTrafficRequest)>;
+  // Adds the long pending requests to the meter before each report. Returns whether any request is pending.
+  using PendingSampler = std::function<bool(TrafficMeter&)>;
 
-  TrafficReporter(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, Sender send_report);
+  TrafficReporter(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, Sender send_report,
+                  PendingSampler sample_pending);
 
   void set_target_p99(Duration target_p99) { target_p99_ = target_p99; }
   void record_request(const RequestSample& sample);
   void record_overdue_request();
+  // Ends an idle period, because a request is pending.
+  void resume_reports();
   void record_shard_units(uint32_t shard_index, double io_units) { meter_.record_shard_units(shard_index, io_units); }
   void record_blocking_member(GrantId grant_id);
   void add_connection(VolumeId volume_id);
@@ -55,6 +60,7 @@ class TrafficReporter {
   Runtime& runtime_;
   const rpc::RoundTripEstimator& round_trip_;
   Sender send_report_;
+  PendingSampler sample_pending_;
   uint64_t session_id_;
   uint64_t sequence_ = 0;
   uint64_t delivered_sequence_ = 0;
@@ -66,6 +72,7 @@ class TrafficReporter {
   double request_rate_ = 0;  // Within the budget, per second, in the previous report.
   std::set<GrantId> blocking_grant_ids_;
   std::map<VolumeId, uint32_t> connection_counts_;
+  bool has_traffic_ = false;  // The previous report had requests, or one is pending.
   bool is_report_urgent_ = false;
   bool was_delivered_ = true;                  // The latest report that has an outcome.
   std::deque<UndeliveredReport> undelivered_;  // Oldest first.

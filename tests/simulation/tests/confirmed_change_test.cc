@@ -372,10 +372,11 @@ TEST_F(ChangeInThreeRacks, NeedsEveryRackForARevocationAndWarnsOtherwise) {
 
 TEST_F(ChangeInThreeRacks, WarnsHttpClients) {
   const rpc::ClusterSecret secret("secret");
+  admin::StatusCache cache(cluster_.get_admin_process(), admin_);
   const auto get_warning = [&](const std::string& method, const std::string& path, const std::string& body = "") {
     const std::string token = admin::derive_token(secret.get_primary_key(), admin::Role::kAdministrator);
-    admin::HttpResponse response = cluster_.run_task(
-        admin::handle_http_request(admin_, secret, {method, "/api/v1/pools/db" + path, "Bearer " + token, body}));
+    admin::HttpResponse response = cluster_.run_task(admin::handle_http_request(
+        admin_, cache, secret, {method, "/api/v1/pools/db" + path, "Bearer " + token, body}));
     EXPECT_LT(response.status_code, 300) << response.body;
     return response.headers.try_emplace("Fedpool-Warning", "absent").first->second;
   };

@@ -17,5 +17,15 @@ TEST(TrafficMeter, P99IsPerIoUnitAndHistogramIsPerRequest) {
   EXPECT_EQ(report.latency_counts_size() - 1 + pool::kFirstLatencyExponent, 17);
 }
 
+TEST(TrafficMeter, PendingRequestCountsOnlyInTheP99) {
+  TrafficMeter meter;
+  for (int index = 0; index < 50; ++index) meter.record_request({.io_units = 1, .latency = 1ms}, 10ms);
+  meter.record_pending_request(1, 4s);
+  const proto::ReportTrafficRequest report = meter.take_report();
+  EXPECT_EQ(report.read_count(), 50);
+  EXPECT_NEAR(report.p99_us(), 4e6, 4e5);
+  EXPECT_EQ(meter.take_report().p99_us(), 0);
+}
+
 }  // namespace
 }  // namespace fedpool::client

@@ -192,7 +192,7 @@ def test_outage_with_a_silent_directory_is_steadily_unavailable(
     start_cluster: Callable[..., LocalCluster], browser: Chrome
 ) -> None:
     cluster = start_cluster(29, 6)
-    silent_names = wait_until(lambda: len(names := list_directory_voters(cluster)) == 5 and names, "5 directory voters")
+    silent_names = wait_until(lambda: len(names := list_directory_voters(cluster)) == 6 and names, "6 directory voters")
     cluster.create_volume("db")
     silent_names = list(dict.fromkeys(silent_names + cluster.cli.get_pool("db")["members"] + cluster.server_names))[:22]
     browser.get(cluster.get_dashboard_url())
@@ -206,7 +206,9 @@ def test_outage_with_a_silent_directory_is_steadily_unavailable(
             time.sleep(0.2)
         assert "Sufficient" not in get_text(browser, "summary")
         assert "\nfedpool_pool_list_outdated 1\n" in cluster.fetch_text("/metrics")
-        cluster.cli.join = ",".join(f"127.0.0.1:{cluster.base_port + index}" for index in range(29))
+        cluster.cli.environment["FEDPOOL_JOIN"] = ",".join(
+            f"127.0.0.1:{cluster.base_port + index}" for index in range(29)
+        )
         assert "the pools are unknown (servers: 7 up, 22 down)" in cluster.cli.run_unchecked("cluster", "status").stderr
     finally:
         for name in silent_names:

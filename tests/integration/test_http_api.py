@@ -215,7 +215,7 @@ def test_pages_cover_the_list_once(api: ApiClient, cluster: LocalCluster) -> Non
         pages.append([server["name"] for server in api.send_request("GET", f"servers{query}")])
         query = api.get_next_query()
     names = sorted(cluster.cli.list_servers())  # Another test may have removed one.
-    assert pages == [names[start : start + 3] for start in (0, 3, 6)]
+    assert pages == [names[start : start + 3] for start in range(0, len(names), 3)]
     api.send_request("GET", "servers?limit=0", expected_status=400)
 
 

@@ -78,7 +78,7 @@ function createRack([name, servers]) {
     : createElement("small", "", `${servers.length}`);
   const caption = createElement("figcaption", "split", createElement("span", "", name), count);
   caption.title = `${name}: ${downCount} of ${servers.length} servers down, ${unknownCount} unknown`;
-  return setKey(createElement("figure", "", caption, canvas), name);
+  return setKey(createElement("figure", "", canvas, caption), name);
 }
 
 function drawRack(canvas, servers, getColor, highlightedNames) {

@@ -9,8 +9,8 @@ namespace fedpool::pool {
 namespace {
 
 constexpr Duration kRateLifetime = 3s;
-// A report of stalled writes covers too short an interval for a rate.
-constexpr Duration kMinRateInterval = 200ms;
+// A report of stalled writes covers too short an interval for a rate, so several are combined.
+constexpr Duration kMinRateInterval = 800ms;
 constexpr double kStandardDeviationCount = 4;
 // Late requests are not independent: one short stall delays every request in flight.
 constexpr double kIgnoredLateCount = 20;
@@ -45,10 +45,12 @@ bool TrafficMonitor::set_target_p99(TimePoint now, uint64_t p99_us) {
 
 void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count) {
   std::erase_if(rates_by_gateway_, [&](const auto& entry) { return now > entry.second.time + kRateLifetime; });
-  if (const double interval_s = static_cast<double>(report.interval_us()) / 1e6;
-      interval_s >= to_seconds(kMinRateInterval)) {
-    rates_by_gateway_[report.gateway_id()] = {
-        now, {.iops = (report.read_units() + report.write_units()) / interval_s, .p99_us = report.p99_us()}};
+  GatewayRate& rate = rates_by_gateway_.try_emplace(report.gateway_id(), GatewayRate{{now}}).first->second;
+  rate.pending_units += report.read_units() + report.write_units();
+  rate.pending_interval += std::chrono::microseconds(report.interval_us());
+  rate.pending_p99_us = std::max(rate.pending_p99_us, report.p99_us());
+  if (rate.pending_interval >= kMinRateInterval) {
+    rate = {{now, {.iops = rate.pending_units / to_seconds(rate.pending_interval), .p99_us = rate.pending_p99_us}}};
   }
 
   while (!counts_by_second_.empty() && now > counts_by_second_.front().time + kLatencyWindow) {

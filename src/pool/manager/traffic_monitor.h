@@ -59,6 +59,13 @@ class TrafficMonitor {
     TrafficSummary traffic;
   };
 
+  struct GatewayRate : Sample {
+    // Of the reports that `traffic` does not include yet.
+    double pending_units = 0;
+    Duration pending_interval{};
+    uint64_t pending_p99_us = 0;
+  };
+
   // Sums the counts since `start_time`, newest first, and ends with the sample after which `is_complete` is true.
   [[nodiscard]] Sample sum_counts(TimePoint start_time,
                                   absl::FunctionRef<bool(const TrafficSummary&)> is_complete) const;
@@ -66,7 +73,7 @@ class TrafficMonitor {
   uint64_t target_p99_us_ = 0;
   std::optional<TimePoint> timeout_time_;  // Reset by a successful request.
   TimePoint raise_time_ = TimePoint::min();
-  std::map<uint64_t, Sample> rates_by_gateway_;
+  std::map<uint64_t, GatewayRate> rates_by_gateway_;
   std::deque<Sample> counts_by_second_;
   std::vector<double> shard_units_;
   std::vector<double> previous_shard_units_;

@@ -33,6 +33,16 @@ TEST(TrafficMonitor, SumsGatewaysAndExpiresTheirReports) {
   EXPECT_FALSE(monitor.get_summary(kStart + 31s).has_missed_p99());
 }
 
+TEST(TrafficMonitor, CombinesShortReportsIntoARate) {
+  TrafficMonitor monitor;
+  proto::ReportTrafficRequest report = make_report(1, 20, 0);
+  report.set_interval_us(100'000);
+  report.set_p99_us(700);
+  for (int index = 0; index < 100; ++index) monitor.add_report(kStart + index * 100ms, report, 1);
+  EXPECT_DOUBLE_EQ(monitor.get_summary(kStart + 10s).iops, 200);
+  EXPECT_EQ(monitor.get_summary(kStart + 10s).p99_us, 700);
+}
+
 TEST(TrafficMonitor, SkewLastsOnlyIfTwoPeriodsAgree) {
   TrafficMonitor monitor;
   const auto run_period = [&](uint32_t busy_shard_index, float units) {

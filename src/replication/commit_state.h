@@ -55,6 +55,18 @@ class CommitState {
   // Whether a settled version within `versions` and since the last convergence may lack a write quorum.
   [[nodiscard]] bool may_have_incomplete(Version converged_through, VersionRange versions) const;
 
+  // The blocks whose settled version may lack a write quorum, so that a restored host can leave it on a minority. Each
+  // extent has a version from which on the blocks have the settled contents. The list of the latest epoch counts.
+  [[nodiscard]] const ExtentList& get_incomplete_blocks() const { return incomplete_blocks_; }
+  void set_incomplete_blocks(uint64_t epoch, ExtentList extents);
+  // Whether no block of `write` is aborted, and a higher incomplete version has replaced each.
+  [[nodiscard]] bool has_incomplete_rewrite(VersionedRange write) const;
+  // Whether the watermark is misleading without the seals and the incomplete blocks.
+  [[nodiscard]] bool has_exceptions() const { return !seals_.empty() || !incomplete_blocks_.empty(); }
+  [[nodiscard]] bool has_same_exceptions(const CommitState& other) const {
+    return seals_ == other.seals_ && incomplete_blocks_ == other.incomplete_blocks_;
+  }
+
   // Requires !may_have_incomplete(..., versions). Keeps that result when higher versions become incomplete.
   void mark_complete(VersionRange versions);
   void mark_incomplete(Version version) { incomplete_through_ = std::max(incomplete_through_, version); }
@@ -81,6 +93,8 @@ class CommitState {
   std::vector<VersionRange> complete_ranges_;  // Sorted and disjoint. Each ends within a seal.
   std::vector<VersionRange> seals_;
   std::vector<AbortedWrites> aborted_writes_;
+  ExtentList incomplete_blocks_;
+  uint64_t incomplete_blocks_epoch_ = 0;
 };
 
 }  // namespace fedpool::replication

@@ -135,9 +135,8 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   // The reservation covers all pieces, so that a refused write leaves nothing behind.
   market::SpaceBudget::Reservation reservation;
   if (!(co_await member.get_context().space.reserve_space(write, reservation, get_standby_use(member, header))).ok()) {
-    // A later watermark makes room for a pipelined write, and a hand-off for that of a standby.
-    const bool is_temporary = write.priority == store::WritePriority::kPipelined || member.is_standby();
-    co_return is_temporary ? ReplyStatus::kOverloaded : ReplyStatus::kNoSpace;
+    if (member.is_standby()) co_return ReplyStatus::kOverloaded;  // A hand-off frees space.
+    co_return write.priority == store::WritePriority::kPipelined ? ReplyStatus::kTailTooLong : ReplyStatus::kNoSpace;
   }
   if (member.is_standby() && (header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
   bool may_be_stored = false;
@@ -323,10 +322,10 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (has_other_owner(*state, request.owner_id())) response.set_owner_gateway_id(state->owner_gateway_id);
   attach_resumptions(response, member.get_resumptions());
   if (!is_granted) co_return response;
+  *response.mutable_commit_state() = state->commit_state.to_message();
   state->commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
   response.set_resumption_token(member.get_resumption_token());
-  *response.mutable_commit_state() = state->commit_state.to_message();
   const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
   if (!tail.ok()) co_return tail.status();
   response.set_tail(encode_extents(*tail));

@@ -69,8 +69,7 @@ std::string format_delivered_iops(const proto::PoolStatus& pool) {
 }
 
 std::string format_delivered_p99(const proto::PoolStatus& pool) {
-  if (pool.delivered_p99_us() == 0) return format_measurement(pool, "-");
-  return format_measurement(pool, (admin::is_waiting(pool) ? ">" : "") + format_microseconds(pool.delivered_p99_us()));
+  return format_measurement(pool, pool.delivered_p99_us() == 0 ? "-" : format_microseconds(pool.delivered_p99_us()));
 }
 
 std::string summarize_moves(const std::vector<proto::PoolStatus>& pools) {

@@ -5,6 +5,9 @@ tests:
     input_series:
       - {series: 'up{job="fedpool", instance="a"}', values: 0x10}
       - {series: 'up{job="fedpool", instance="b"}', values: 1x3 0x6}
+      - {series: 'fedpool_pool_list_outdated{instance="a"}', values: 1x10}
+      - {series: 'fedpool_pool_list_outdated{instance="b"}', values: 0x3 1x6}
+      - {series: 'fedpool_rack_servers{rack="far", state="down"}', values: 0x10}
       - {series: 'fedpool_pool_state{pool="lost", state="unavailable"}', values: 1x10}
       - {series: 'fedpool_pool_min_copies{pool="lost"}', values: 1x10}
       - {series: 'fedpool_pool_target_copies{pool="lost"}', values: 3x10}
@@ -25,4 +28,5 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="FedpoolScrapeFailed"}', value: 1}
+          - {labels: '{alertname="FedpoolDirectoryUnavailable"}', value: 1}
           - {labels: '{alertname="FedpoolLatencyAboveTarget", pool="slow"}', value: 1}

@@ -4,6 +4,7 @@ import functools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -172,7 +173,8 @@ def test_blocked_writes_are_waiting_with_a_missed_p99(
             wait_for_text(browser, "pools", "waiting")
             for _ in range(5):
                 cells = list_texts(browser, "tr.pool td")
-                assert cells[5].startswith("waiting") and cells[7].startswith("> ")
+                assert cells[5].startswith("waiting")
+                assert re.match(r"[\d.]+ s", cells[7])
                 assert len(list_texts(browser, ".chart.missed")) == 1
                 wait_for_refresh(browser)
             assert " waiting " in cluster.cli.run("cluster", "status")

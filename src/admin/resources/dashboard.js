@@ -1,7 +1,7 @@
 // Signs in, polls the API and connects the views.
 
 import { renderEvents, renderMoves } from "./activity.js";
-import { getElement } from "./elements.js";
+import { formatDuration, getElement } from "./elements.js";
 import { handlePointerEvent, renderHeatMap } from "./heat_map.js";
 import { PagedList } from "./paged_list.js";
 import { recordPoolHistory, renderPools, renderUnknownPools } from "./pools.js";
@@ -26,6 +26,7 @@ const UNKNOWN_POOL_VALUES = { state: "unknown", reasons: [], warnings: [], manag
 
 let pools = [];
 let servers = [];
+let statusTime = null;
 let selectedPoolName = null;
 let selectedPoolMembers = null;
 let listedServers = [];
@@ -140,8 +141,16 @@ function setPools(latestPools) {
   renderMoves(pools);
 }
 
+function renderStatusAge() {
+  if (statusTime === null) return;
+  const ageS = Math.floor((Date.now() - statusTime) / 1e3);
+  const time = new Date(statusTime).toLocaleTimeString();
+  getElement("update-time").textContent = `Updated ${time}${ageS > 1 ? `, ${formatDuration(1e3 * ageS)} old` : ""}`;
+}
+
 function showUnknownState() {
   if (!getElement("login").hidden) return;
+  renderStatusAge();
   renderUnknownSummary(servers);
   if (pools.length > 0) setPools(pools.map((pool) => ({ ...pool, ...UNKNOWN_POOL_VALUES })));
   else renderUnknownPools();
@@ -152,8 +161,8 @@ async function refreshCluster() {
   const state = await fetchState("cluster?summary=true", showUnknownState);
   if (state === null) return;
   const { body: cluster, ageS } = state;
-  const time = new Date(Date.now() - 1e3 * ageS).toLocaleTimeString();
-  getElement("update-time").textContent = `Updated ${time}${ageS > 1 ? `, ${ageS} s old` : ""}`;
+  statusTime = Date.now() - 1e3 * ageS;
+  renderStatusAge();
   if (ageS > MAX_STATE_AGE_S && cluster.pool_counts.unavailable === 0) {
     showUnknownState();
     return;

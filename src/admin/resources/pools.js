@@ -74,7 +74,7 @@ function createRows(pool, isSelected) {
   const formatP99 = () => {
     // The requests of an unavailable pool may not reach its manager.
     if (delivered.p99_ms === 0) return pool.state === "unavailable" ? "?" : "idle";
-    const text = `${delivered.is_waiting ? "> " : ""}${formatDuration(delivered.p99_ms)}`;
+    const text = formatDuration(delivered.p99_ms);
     return isP99Missed(pool) ? createElement("strong", "unavailable", text) : text;
   };
   const cells = [

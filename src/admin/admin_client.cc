@@ -257,7 +257,8 @@ Task<Result<std::vector<proto::PoolStatus>>> AdminClient::fetch_pools(
   const Result<std::vector<proto::PoolRef>> pools = co_await std::move(listing);
   if (!pools.ok()) co_return pools.status();
   std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(
-      runtime_, endpoint_, *pools, {.requests_confirmation = true, .omits_lists = detail == PoolDetail::kSummary});
+      runtime_, endpoint_, *pools,
+      {.requests_confirmation = detail == PoolDetail::kConfirmedSummary, .omits_lists = detail != PoolDetail::kFull});
   co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
   co_return statuses;
 }

@@ -18,8 +18,9 @@
 
 namespace fedpool::admin {
 
-// A summary may lack the members, standbys, voters and volumes of the pool.
-enum class PoolDetail { kFull, kSummary };
+// A summary may lack the members, standbys, voters and volumes of the pool. A confirmed one asks for
+// PoolStatus.is_confirmed, which costs a round of messages among the voters.
+enum class PoolDetail { kFull, kSummary, kConfirmedSummary };
 
 struct ClusterStatus {
   std::vector<proto::RackSummary> racks;

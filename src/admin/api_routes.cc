@@ -248,7 +248,7 @@ Reply revoke_gateway(const ApiCall& call) {
 }
 
 Reply get_cluster_metrics(const ApiCall& call) {
-  const auto cached = co_await call.cache.get_cluster_status(PoolDetail::kSummary);
+  const auto cached = co_await call.cache.get_cluster_status(PoolDetail::kConfirmedSummary);
   co_return make_cached_response(
       cached, [&](const ClusterStatus& status) { return make_metrics_response(format_metrics(status, cached->age)); });
 }

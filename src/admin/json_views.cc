@@ -137,7 +137,7 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
   if (!is_from_voter(pool)) {
     for (const char* key : {"standbys", "granted", "volumes", "shard_count", "counters"}) document[key] = nullptr;
   }
-  if (detail == PoolDetail::kSummary) {
+  if (detail != PoolDetail::kFull) {
     for (const char* key : {"members", "standbys", "voters", "volumes", "counters"}) document.erase(key);
   }
   return document;

@@ -22,7 +22,8 @@ class StatusCache {
   // `scheduler` and `admin` must outlive the cache.
   StatusCache(Scheduler& scheduler, AdminClient& admin);
 
-  // While the directory does not answer, it queries the pools that the directory listed last.
+  // Each summary is a confirmed one. While the directory does not answer, it queries the pools that the directory
+  // listed last.
   Task<Result<CachedValue<ClusterStatus>>> get_cluster_status(PoolDetail detail);
   Task<Result<CachedValue<std::vector<proto::ServerRecord>>>> list_servers();
   // Later calls reflect every change that was complete before this call.

@@ -36,7 +36,7 @@ function createHeadroomCard({ largest_rack_loss: { rack, absorbable, shortfalls 
     return createVerdict("Insufficient", "degraded", `Without ${rack}, the fleet is short of ${shortfalls.join(" and ")}.`);
   }
   return poolCounts.unavailable > 0
-    ? createVerdict("Room only", "degraded", "The free space cannot restore an unavailable pool.")
+    ? createVerdict("Partial", "degraded", "The other racks have room, but that restores no unavailable pool.")
     : createVerdict("Sufficient", "healthy", `The other racks have room for all copies in ${rack}.`);
 }
 

@@ -16,7 +16,8 @@ class PrometheusCounters : public testing::Test {
   void scrape_for(Duration duration) {
     const TimePoint end_time = cluster_.get_simulation().get_time() + duration;
     for (; cluster_.get_simulation().get_time() < end_time; cluster_.advance_time(200ms)) {
-      const auto status = cluster_.run_task(cluster_.get_admin().get_cluster_status(admin::PoolDetail::kSummary));
+      const auto status =
+          cluster_.run_task(cluster_.get_admin().get_cluster_status(admin::PoolDetail::kConfirmedSummary));
       if (!status.ok()) continue;
       const std::string text = admin::format_metrics(*status);
       for (const std::string& line : std::vector<std::string>(absl::StrSplit(text, '\n'))) {

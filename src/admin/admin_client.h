@@ -47,6 +47,7 @@ VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
 
 struct VolumeDetails {
   VolumeInfo volume;
+  size_t shard_count = 0;                                     // Over how many shards it is striped.
   std::optional<std::vector<proto::Attachment>> attachments;  // Absent while no manager knows them.
 };
 
@@ -205,6 +206,8 @@ class AdminClient {
   Task<Result<std::vector<proto::PoolStatus>>> fetch_pools(PoolDetail detail,
                                                            Task<Result<std::vector<proto::PoolRef>>> listing);
   // Fails with kNotFound also while the directory still lists a pool that is being deleted.
+  // The layout has this volume and no other.
+  Task<Result<proto::PoolLayout>> fetch_volume_layout(std::string pool_name, std::string volume_name);
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection);
   Task<Result<std::vector<std::string>>> list_outage_effects(const std::vector<proto::ServerRecord>& servers,
                                                              std::set<uint64_t> server_ids);

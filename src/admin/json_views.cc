@@ -113,26 +113,27 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
     if (volume.is_blocked()) entry["is_blocked"] = true;
     return entry;
   };
-  Json document = {
-      {"name", pool.name()},
-      {"state", get_state_name(pool.state())},
-      {"reasons", make_array(pool.reasons())},
-      {"warnings", make_array(pool.warnings())},
-      {"manager", pool.manager().empty() ? Json() : Json(pool.manager())},
-      {"members", make_array(pool.members())},
-      {"standbys", make_array(pool.standbys())},
-      {"voters", make_array(pool.voters(), &proto::ServerRef::name)},
-      {"target", make_json(pool.target())},
-      {"granted", make_resources(pool.granted_bytes(), pool.granted_iops())},
-      {"delivered",
-       {{"iops", std::llround(pool.delivered_iops())}, {"p99_ms", make_milliseconds(pool.delivered_p99_us())}}},
-      {"used_bytes", pool.used_bytes()},
-      {"volumes", make_array(pool.volumes(), make_volume)},
-      {"shard_count", pool.shard_count()},
-      {"min_copy_count", pool.min_copy_count()},
-      {"move_count", pool.move_count()},
-      {"moves", make_array(pool.moves(), [](const proto::MoveStatus& move) { return make_json(move); })},
-      {"counters", make_counters(pool.counters())}};
+  Json document = {{"name", pool.name()},
+                   {"state", get_state_name(pool.state())},
+                   {"reasons", make_array(pool.reasons())},
+                   {"warnings", make_array(pool.warnings())},
+                   {"manager", pool.manager().empty() ? Json() : Json(pool.manager())},
+                   {"members", make_array(pool.members())},
+                   {"standbys", make_array(pool.standbys())},
+                   {"voters", make_array(pool.voters(), &proto::ServerRef::name)},
+                   {"target", make_json(pool.target())},
+                   {"granted", make_resources(pool.granted_bytes(), pool.granted_iops())},
+                   {"delivered",
+                    {{"iops", std::llround(pool.delivered_iops())},
+                     {"p99_ms", make_milliseconds(pool.delivered_p99_us())},
+                     {"is_waiting", is_waiting(pool)}}},
+                   {"used_bytes", pool.used_bytes()},
+                   {"volumes", make_array(pool.volumes(), make_volume)},
+                   {"shard_count", pool.shard_count()},
+                   {"min_copy_count", pool.min_copy_count()},
+                   {"move_count", pool.move_count()},
+                   {"moves", make_array(pool.moves(), [](const proto::MoveStatus& move) { return make_json(move); })},
+                   {"counters", make_counters(pool.counters())}};
   if (pool.manager().empty()) {
     for (const char* key : {"delivered", "min_copy_count", "move_count", "moves"}) document[key] = nullptr;
   }

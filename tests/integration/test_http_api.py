@@ -269,6 +269,8 @@ def test_pages_of_the_cluster_summary_have_all_totals(api: ApiClient) -> None:
         query = api.get_next_query()
     assert [pool["name"] for pool in pools] == [pool["name"] for pool in full["pools"]]
     assert not any("members" in pool or "volumes" in pool for pool in pools)
+    for name in names:
+        api.send_request("DELETE", f"pools/{name}", expected_status=204)
 
 
 def test_errors_name_fields_instead_of_flags(api: ApiClient) -> None:

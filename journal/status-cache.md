@@ -39,3 +39,7 @@ Synthetic documents of 18,000 servers and 4,000 pools, each with 100 members and
 | `/metrics/servers` | 14.0 MB | 329 to 339 ms |
 | `cluster status`; `pool list` | 2 kB; 0.4 MB | 1 ms; 4 ms |
 
+Real processes, under overload: 60 servers with 3,488 pools shared three cores with a compilation, on a host with a load average above 100.
+Scrapes took 8.4 s without a cached status and then 1.6 and 1.9 s, and the managers of only 444 pools were confirmed in time, so
+the other pools' counters were omitted. `cluster status` took 4 to 8 s, still with the confirmations. The collection from 4,000 managers
+on separate hosts has not been measured; [pool-listing.md](pool-listing.md) has the nearest figures.

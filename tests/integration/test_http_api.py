@@ -104,6 +104,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     api.send_request("PUT", "racks/rack-1/drain", expected_status=204)
     assert api.send_request("GET", "servers/server-5/drain")["draining"]
     api.send_request("DELETE", "racks/rack-1/drain", expected_status=204)
+    wait_until(lambda: api.send_request("GET", "cluster")["server_counts"]["up"] == 8, "the end of the drains")
     assert api.send_request("PUT", "pools/db?dry_run=true", TARGET) == {
         "outcome": "would_fit",
         "fitting_count": pytest.approx(19, abs=2),
@@ -166,6 +167,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     [member] = cluster.wait_for_healthy_pool("single")["members"]
     cluster.kill_processes(member)
     wait_until(lambda: cluster.cli.run("server", "remove", member), f"the removal of {member}")
+    api.connection.close()  # The commands may have taken longer than the gateway keeps an idle connection.
     plan_id = wait_until(lambda: api.send_request("GET", "cluster/recovery")["plan_id"], "a plan")
     [pool] = api.send_request("POST", f"cluster/recovery/{plan_id}")["pools"]
     assert pool["shards"][0]["may_lack_writes"]

@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "admin/page.h"
 #include "admin/server_resolver.h"
 #include "admin/slo_report.h"
 #include "base/export_name.h"
@@ -19,12 +18,15 @@
 
 namespace fedpool::admin {
 
-// A summary may lack the members, standbys, voters and volumes of the pool.
-enum class PoolDetail { kFull, kSummary };
+// A summary may lack the members, standbys, voters and volumes of the pool. A confirmed one asks for
+// PoolStatus.is_confirmed, which costs a round of messages among the voters.
+enum class PoolDetail { kFull, kSummary, kConfirmedSummary };
 
 struct ClusterStatus {
   std::vector<proto::RackSummary> racks;
   std::vector<proto::PoolStatus> pools;
+  // The directory does not answer, so `pools` may lack new pools and include deleted ones.
+  bool is_pool_list_outdated = false;
 };
 
 struct VolumeInfo {
@@ -111,6 +113,8 @@ class AdminClient {
   Task<Result<proto::RecoveryPlan>> recover_cluster(std::string pool_name = "",
                                                     std::optional<uint64_t> plan_id = std::nullopt);
   Task<Result<ClusterStatus>> get_cluster_status(PoolDetail detail = PoolDetail::kFull);
+  // `listing` replaces list_registered_pools().
+  Task<Result<ClusterStatus>> get_cluster_status(PoolDetail detail, Task<Result<std::vector<proto::PoolRef>>> listing);
 
   Task<Result<std::vector<proto::ServerRecord>>> list_servers();
   Task<Result<std::vector<proto::ServerRecord>>> select_servers(ServerSelection selection);
@@ -153,7 +157,9 @@ class AdminClient {
   Task<Status> delete_pool(std::string pool_name, bool is_forced = false, std::string* warning = nullptr);
   // These two report the last known values of a pool whose manager is silent.
   Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
-  Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull, Page* page = nullptr);
+  Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull);
+  // Asks only the directory.
+  Task<Result<std::vector<proto::PoolRef>>> list_registered_pools() { return directory_.list_pools(); }
   // Oldest first.
   Task<Result<std::vector<proto::PoolEvent>>> list_pool_events(std::string pool_name);
   // Covers the last `duration`, and more if a recorded period spans its start.
@@ -198,6 +204,8 @@ class AdminClient {
   Task<Status> set_drain(proto::ServerRef server, bool is_draining);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers, bool skips_recovered_disks);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
+  Task<Result<std::vector<proto::PoolStatus>>> fetch_pools(PoolDetail detail,
+                                                           Task<Result<std::vector<proto::PoolRef>>> listing);
   // Fails with kNotFound also while the directory still lists a pool that is being deleted.
   // The layout has this volume and no other.
   Task<Result<proto::PoolLayout>> fetch_volume_layout(std::string pool_name, std::string volume_name);

@@ -162,6 +162,10 @@ class DurabilityMonitor::RecordingMetadata final : public store::MetadataStore {
   uint64_t get_metadata_capacity_bytes() const override { return store_.get_metadata_capacity_bytes(); }
   uint64_t get_metadata_space_bytes() const override { return store_.get_metadata_space_bytes(); }
   uint64_t get_metadata_used_bytes() const override { return store_.get_metadata_used_bytes(); }
+  void reserve_metadata(const std::string& owner, uint64_t byte_count) override {
+    store_.reserve_metadata(owner, byte_count);
+  }
+  uint64_t get_metadata_reserved_bytes() const override { return store_.get_metadata_reserved_bytes(); }
   uint64_t get_max_commit_bytes() const override { return store_.get_max_commit_bytes(); }
 
  private:

@@ -214,8 +214,10 @@ class Planner {
       if (!is_lost(get_server_id(server))) awaited_names_.insert(server.name());
     }
     // The lost commits may have created a volume on shards of which no answering server has a config.
+    const proto::PoolLayout& layout = state.layout();
+    const bool lacks_shard_count = layout.revision() > 0 && layout.shard_count() == 0;  // Stored by 0.4.1 or earlier.
     may_have_unnamed_holders_ |=
-        may_lack_commits_ && std::cmp_less(state.layout().shards_size(), state.layout().shard_count());
+        may_lack_commits_ && (lacks_shard_count || std::cmp_less(layout.shards_size(), layout.shard_count()));
     if (recovery.group().action() == GroupRecovery::UNREGISTER)
       may_have_unnamed_holders_ |= !state.is_deleted() || pool.entry.members().empty();
     if (may_have_unnamed_holders_ && !FEDPOOL_PLANTED_BUG("recovery.ignore_unnamed_holders"))

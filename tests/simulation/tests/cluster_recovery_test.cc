@@ -283,6 +283,19 @@ TEST(RecoveryPlan, ReportsNoLostWritesBecauseOfAnUnrelatedRemovalInAThirdRack) {
   EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
 }
 
+TEST(RecoveryPlan, ExcludesLostWritesIfTheVotersKeepTheirMajority) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  cluster.advance_time(20s);
+  const proto::PoolStatus pool = cluster.get_pool_status(pool_id);
+  destroy_and_remove(cluster, {pool.members(0), pool.members(1)});
+  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
+  EXPECT_FALSE(plan.pools().at(0).shards().at(0).may_lack_writes());
+  ASSERT_OK(cluster.confirm_recovery(plan));
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
+}
+
 TEST(RecoveryPlan, IsEmptyWhileRepairsNeedNoOperator) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});

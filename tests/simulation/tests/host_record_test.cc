@@ -112,6 +112,7 @@ class HostRecord : public HostRecordTest {
   }
 
   // Cuts the power during several writes of the record. Returns how often that has hidden an old disk.
+  // The simulated device tears at most 1 in 16 of them between the header and the checksum, so it takes many rounds.
   int count_rollbacks_hidden_by_torn_writes() {
     int hidden_count = 0;
     for (int round = 0; round < 192; ++round) {

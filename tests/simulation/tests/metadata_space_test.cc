@@ -159,6 +159,9 @@ TEST(MetadataSpace, SealsOfAllVolumesFitAFullMap) {
 TEST(MetadataSpace, SealsThatOutgrowTheirReservationStopWritesButNotReads) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .hardware = {.device_bytes = 16 * kMiB}});
   const PoolId pool_id = cluster.create_pool(kSmallPool);
+  PoolOptions other_options = kSmallPool;
+  other_options.name = "other";
+  const PoolId other_id = cluster.create_pool(other_options);
   fill_all_servers(cluster, store::MetadataUse::kOverflow);
   const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
   SimulatedGateway& gateway = cluster.get_gateways().front();
@@ -172,6 +175,7 @@ TEST(MetadataSpace, SealsThatOutgrowTheirReservationStopWritesButNotReads) {
     ASSERT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(value));
   }
   EXPECT_GT(value, 10);
+  EXPECT_OK(cluster.write_block(other_id, 0, make_block(1)));
   const Result<Block> block = cluster.read_block(pool_id, 0);
   ASSERT_OK(block);
   EXPECT_THAT(*block, testing::AnyOf(make_block(value - 1), make_block(value)));

@@ -23,7 +23,8 @@ Then no fact in the surviving config counts. The plan waits for every silent dis
 one, and sets `may_lack_writes`. Gossip keeps only the ID of a removed server, so some are listed by that.
 
 To know of every shard, the survivors store the pool's shard count, and the manager allocates no volume before they have. Without that, each loss
-of the voters' majority would have to wait for every silent server.
+of the voters' majority would have to wait for every silent server. A catalog that 0.4.1 has stored has no count, and a confirmation at an
+unchanged revision stores none. Such a pool therefore does wait, until its catalog next changes (`StoredShardCount.*`).
 
 The warning now also appears after a plain loss of two of three racks, because the survivor cannot tell that from these cases. To keep it
 informative, `may_lack_known_writes` says whether the surviving config alone permits a loss.

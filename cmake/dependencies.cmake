@@ -18,3 +18,10 @@ target_link_libraries(
   INTERFACE absl::btree absl::cleanup absl::cord absl::flat_hash_map absl::flat_hash_set absl::inlined_vector
             absl::status absl::statusor absl::strings absl::time Boost::headers fmt::fmt OpenSSL::SSL PkgConfig::isal
             PkgConfig::lz4 PkgConfig::uring PkgConfig::xxhash protobuf::libprotobuf-lite spdlog::spdlog)
+
+# Optional, because it exists only for x86-64.
+find_library(IPSEC_MB_LIBRARY IPSec_MB)
+if(IPSEC_MB_LIBRARY)
+  target_link_libraries(fedpool_dependencies INTERFACE ${IPSEC_MB_LIBRARY})
+  set_property(SOURCE src/runtime/aes_gcm.cc PROPERTY COMPILE_DEFINITIONS FEDPOOL_HAS_IPSEC_MB)
+endif()

@@ -1,11 +1,15 @@
 #!/bin/bash
 # Usage: install_packages.sh GROUP...
-# Installs the missing Debian packages that are listed in packages/GROUP.txt. Uses sudo unless run as root.
+# Installs the missing Debian packages that are listed in packages/GROUP.txt and GROUP.ARCHITECTURE.txt.
+# Uses sudo unless run as root.
 set -euo pipefail
 
 missing=()
 for group in "$@"; do
-  mapfile -t packages <"$(dirname "$0")/packages/$group.txt"
+  list_prefix=$(dirname "$0")/packages/$group
+  mapfile -t packages <"$list_prefix.txt"
+  architecture_list=$list_prefix.$(dpkg --print-architecture).txt
+  [[ ! -f $architecture_list ]] || mapfile -t -O "${#packages[@]}" packages <"$architecture_list"
   installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package}\n' "${packages[@]}" 2>/dev/null || true)
   for package in "${packages[@]}"; do
     grep --quiet --line-regexp --fixed-strings "installed $package" <<<"$installed" || missing+=("$package")

@@ -173,7 +173,6 @@ Task<Result<PermittedPool>> Connection::authenticate_client() {
   };
   const TlsServerOptions options = {.find_key = find_key,
                                     .timeout = channel_.get_deadline() - context_.runtime.get_time(),
-                                    .allows_tls_1_2 = true,
                                     .excludes_key_lookup = true};
   Result<AcceptedTlsStream> accepted = co_await accept_tls(context_.runtime, channel_.detach_stream(), options);
   FEDPOOL_CO_RETURN_IF_ERROR(accepted.status());

@@ -7,14 +7,14 @@
 #include "runtime/network.h"
 #include "runtime/scheduler.h"
 
-// TLS with pre-shared keys over any Stream. Both handshake functions replace the handler of `transport` and enable
+// TLS 1.3 with pre-shared keys over any Stream. Both handshake functions replace the handler of `transport` and enable
 // reading when they are awaited, and close `transport` if they fail. The resulting stream delivers no data until
 // set_handler() is called. Errors: kUnauthenticated (unknown identity, wrong key or no common parameters),
 // kDeadlineExceeded, and kUnavailable if the peer disconnects.
 
 namespace fedpool {
 
-// A TLS 1.3 sender changes its key after this many records. RFC 8446, section 5.5, allows 2^24.5 for AES-GCM.
+// A sender changes its key after this many records. RFC 8446, section 5.5, allows 2^24.5 for AES-GCM.
 inline constexpr uint64_t kTlsRecordsPerKey = 1 << 22;
 
 struct TlsServerOptions {
@@ -22,7 +22,6 @@ struct TlsServerOptions {
   std::function<Task<Result<std::string>>(std::string identity)> find_key;
   // Covers the whole handshake, including find_key.
   Duration timeout = 10s;
-  bool allows_tls_1_2 = false;
   // Extends `timeout` by the duration of find_key, which must then have its own.
   bool excludes_key_lookup = false;
 };
@@ -42,7 +41,6 @@ struct AcceptedTlsStream {
 Task<Result<AcceptedTlsStream>> accept_tls(Scheduler& scheduler, std::unique_ptr<Stream> transport,
                                            TlsServerOptions options);
 
-// Uses TLS 1.3.
 Task<Result<std::unique_ptr<Stream>>> connect_tls(Scheduler& scheduler, std::unique_ptr<Stream> transport,
                                                   TlsClientOptions options);
 

@@ -39,11 +39,14 @@ class OpenSslGcm final : public AesGcm {
   }
 
  private:
-  bool transform_message(bool encrypts, const Nonce& nonce, ByteSpan associated_data, ByteSpan message, uint8_t* output) {
+  bool transform_message(bool encrypts, const Nonce& nonce, ByteSpan associated_data, ByteSpan message,
+                         uint8_t* output) {
     int size = 0;
     return EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data(), encrypts ? 1 : 0) == 1 &&
-           EVP_CipherUpdate(context_.get(), nullptr, &size, associated_data.data(), static_cast<int>(associated_data.size())) == 1 &&
-           EVP_CipherUpdate(context_.get(), output, &size, message.data(), static_cast<int>(message.size() - kTagBytes)) == 1;
+           EVP_CipherUpdate(context_.get(), nullptr, &size, associated_data.data(),
+                            static_cast<int>(associated_data.size())) == 1 &&
+           EVP_CipherUpdate(context_.get(), output, &size, message.data(),
+                            static_cast<int>(message.size() - kTagBytes)) == 1;
   }
 
   std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};

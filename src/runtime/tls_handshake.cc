@@ -112,7 +112,9 @@ class TlsHandshake final : private StreamHandler {
     return 1;
   }
 
-  static TlsHandshake& get_handshake(const SSL* session) { return *static_cast<TlsHandshake*>(BIO_get_data(SSL_get_rbio(session))); }
+  static TlsHandshake& get_handshake(const SSL* session) {
+    return *static_cast<TlsHandshake*>(BIO_get_data(SSL_get_rbio(session)));
+  }
 
   // Suspends the handshake once the identity of the client is known.
   static int inspect_client_hello(SSL* session, int* /*alert*/, void* /*argument*/) {
@@ -147,7 +149,8 @@ class TlsHandshake final : private StreamHandler {
     if (!is_client_secret && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
     const std::string secret = absl::HexStringToBytes(std::string(text.substr(text.rfind(' ') + 1)));
     FEDPOOL_CHECK(secret.size() == sizeof(TlsSecret), "secret_bytes={}", secret.size());
-    std::ranges::copy(secret, (is_client_secret ? handshake.client_secret_ : handshake.server_secret_).emplace().begin());
+    std::ranges::copy(secret,
+                      (is_client_secret ? handshake.client_secret_ : handshake.server_secret_).emplace().begin());
   }
 
   unsigned copy_key(std::span<uint8_t> output) {
@@ -246,7 +249,8 @@ class TlsHandshake final : private StreamHandler {
   std::unique_ptr<Stream> transport_;
   std::unique_ptr<SSL, decltype(&SSL_free)> session_{nullptr, SSL_free};
   ByteQueue ciphertext_input_;
-  size_t readable_bytes_ = 0;  // How much of it OpenSSL may read: one record at a time, and so none after the handshake.
+  size_t readable_bytes_ =
+      0;  // How much of it OpenSSL may read: one record at a time, and so none after the handshake.
   std::optional<Status> close_status_;
   TimePoint handshake_deadline_;
   Condition handshake_event_;
@@ -262,12 +266,14 @@ class TlsHandshake final : private StreamHandler {
 
 }  // namespace
 
-Task<Result<TlsSession>> run_server_handshake(Scheduler& scheduler, std::unique_ptr<Stream> transport, TlsServerOptions options) {
+Task<Result<TlsSession>> run_server_handshake(Scheduler& scheduler, std::unique_ptr<Stream> transport,
+                                              TlsServerOptions options) {
   TlsHandshake handshake(scheduler, std::move(transport), options.timeout);
   co_return co_await handshake.accept(options);
 }
 
-Task<Result<TlsSession>> run_client_handshake(Scheduler& scheduler, std::unique_ptr<Stream> transport, TlsClientOptions options) {
+Task<Result<TlsSession>> run_client_handshake(Scheduler& scheduler, std::unique_ptr<Stream> transport,
+                                              TlsClientOptions options) {
   TlsHandshake handshake(scheduler, std::move(transport), options.timeout);
   co_return co_await handshake.connect(options);
 }

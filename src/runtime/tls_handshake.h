@@ -17,11 +17,13 @@ struct TlsSession {
   std::optional<Status> close_status;
 };
 
-Task<Result<TlsSession>> run_server_handshake(Scheduler& scheduler, std::unique_ptr<Stream> transport, TlsServerOptions options);
-Task<Result<TlsSession>> run_client_handshake(Scheduler& scheduler, std::unique_ptr<Stream> transport, TlsClientOptions options);
+Task<Result<TlsSession>> run_server_handshake(Scheduler& scheduler, std::unique_ptr<Stream> transport,
+                                              TlsServerOptions options);
+Task<Result<TlsSession>> run_client_handshake(Scheduler& scheduler, std::unique_ptr<Stream> transport,
+                                              TlsClientOptions options);
 
-// Returns the first identity in the body of a pre_shared_key extension (RFC 8446, section 4.2.11). OpenSSL's key callback
-// cannot be suspended, so the server finds the identity ahead of it.
+// Returns the first identity in the body of a pre_shared_key extension (RFC 8446, section 4.2.11). OpenSSL's key
+// callback cannot be suspended, so the server finds the identity ahead of it.
 std::optional<std::string> parse_psk_identity(ByteSpan extension);
 
 }  // namespace fedpool

@@ -38,7 +38,8 @@ Output expand_label(const TlsSecret& secret, std::string_view label) {
       std::string{0, sizeof(Output), static_cast<char>(full_label.size())} + full_label + std::string{0, 1};
   TlsSecret hash{};
   FEDPOOL_CHECK(HMAC(EVP_sha256(), secret.data(), sizeof(secret), to_bytes(input).data(), input.size(), hash.data(),
-                     nullptr) != nullptr, "cannot derive a TLS key: label={}", label);
+                     nullptr) != nullptr,
+                "cannot derive a TLS key: label={}", label);
   Output output{};
   std::copy_n(hash.begin(), output.size(), output.begin());
   return output;
@@ -120,7 +121,7 @@ Buffer TlsRecordLayer::decrypt_records(ByteQueue& ciphertext) {
     const size_t record_bytes = sizeof(header) + header.length;
     if (header.type != SSL3_RT_APPLICATION_DATA) {
       reject_input(SSL_AD_UNEXPECTED_MESSAGE, fmt::format("record_type={}", header.type));
-    } else if (record_bytes < kOverheadBytes || record_bytes > kMaxRecordBytes) {
+    } else if (record_bytes < kOverheadBytes || header.length > SSL3_RT_MAX_TLS13_ENCRYPTED_LENGTH) {
       reject_input(record_bytes < kOverheadBytes ? SSL_AD_BAD_RECORD_MAC : SSL_AD_RECORD_OVERFLOW,
                    fmt::format("record_bytes={}", record_bytes));
     } else if (ciphertext.size() >= record_bytes) {
@@ -145,8 +146,11 @@ size_t TlsRecordLayer::open_record(ByteSpan record, uint8_t* output) {
   size_t content_bytes = record.size() - kOverheadBytes;
   while (content_bytes > 0 && output[content_bytes] == 0) --content_bytes;  // Padding follows the type.
   const uint8_t type = output[content_bytes];
-  if (type == SSL3_RT_APPLICATION_DATA && handshake_bytes_.empty()) return content_bytes;
-  if (type == SSL3_RT_HANDSHAKE && content_bytes > 0) {
+  if (content_bytes > kMaxContentBytes) {
+    reject_input(SSL_AD_RECORD_OVERFLOW, fmt::format("content_bytes={}", content_bytes));
+  } else if (type == SSL3_RT_APPLICATION_DATA && handshake_bytes_.empty()) {
+    return content_bytes;
+  } else if (type == SSL3_RT_HANDSHAKE && content_bytes > 0) {
     receive_handshake_bytes({output, content_bytes});
   } else if (type == SSL3_RT_ALERT && content_bytes == 2 && handshake_bytes_.empty()) {
     receive_alert({output, content_bytes});
@@ -171,7 +175,8 @@ void TlsRecordLayer::receive_alert(ByteSpan content) {
   if (description == SSL_AD_USER_CANCELLED) return;  // A close_notify follows.
   end_status_ = description == SSL_AD_CLOSE_NOTIFY
                     ? absl::OkStatus()
-                    : absl::UnavailableError(fmt::format("the peer sent the TLS alert '{}'", SSL_alert_desc_string_long(description)));
+                    : absl::UnavailableError(
+                          fmt::format("the peer sent the TLS alert '{}'", SSL_alert_desc_string_long(description)));
 }
 
 void TlsRecordLayer::reject_input(uint8_t alert_description, std::string_view reason) {

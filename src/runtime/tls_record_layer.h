@@ -19,9 +19,9 @@ struct TlsSecrets {
   TlsSecret receive_secret{};
 };
 
-// The records of TLS 1.3 with TLS_AES_128_GCM_SHA256 after the handshake (RFC 8446, sections 4.6.3 and 5 to 7): application
-// data, alerts and key updates. Performs no I/O and holds no Buffer, so it may change threads.
-// The records must be sent in the order in which they were returned.
+// The records of TLS 1.3 with TLS_AES_128_GCM_SHA256 after the handshake (RFC 8446, sections 4.6.3 and 5 to 7):
+// application data, alerts and key updates. Performs no I/O and holds no Buffer, so it may change threads. The records
+// must be sent in the order in which they were returned.
 class TlsRecordLayer {
  public:
   static constexpr size_t kMaxContentBytes = 16384;

@@ -162,9 +162,10 @@ class TlsStream final : public Stream, private StreamHandler {
 };
 
 std::unique_ptr<Stream> make_stream(Scheduler& scheduler, TlsSession& session, uint64_t records_per_key) {
-  return std::make_unique<TlsStream>(scheduler, std::move(session.transport),
-                                     std::make_shared<TlsStream::State>(TlsRecordLayer(session.secrets, records_per_key)),
-                                     std::move(session.input), session.close_status);
+  return std::make_unique<TlsStream>(
+      scheduler, std::move(session.transport),
+      std::make_shared<TlsStream::State>(TlsRecordLayer(session.secrets, records_per_key)), std::move(session.input),
+      session.close_status);
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 #include "membership/membership.pb.h"
 #include "rpc/frame.h"
 #include "rpc/handshake.h"
-#include "runtime/tls_identity.h"
+#include "runtime/tls_handshake.h"
 #include "simulation/runtime/simulation.h"
 #include "unit/runtime/stream_recorder.h"
 
@@ -64,8 +64,7 @@ void run_input(fuzz::FuzzInput input) {
 }  // namespace fedpool::rpc
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  fedpool::parse_psk_extension_identity({data, size});
-  fedpool::parse_key_exchange_identity({data, size});
+  fedpool::parse_psk_identity({data, size});
   fedpool::rpc::run_input({data, size});
   return 0;
 }

@@ -6,6 +6,7 @@ import os
 import random
 import socket
 import stat
+import subprocess
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -85,10 +86,14 @@ def tenant(cluster: LocalCluster, gateway_port: int, tmp_path: Path) -> Tenant:
     return result
 
 
-@pytest.mark.parametrize("tls_version", ["1.2", "1.3"])
-def test_qemu_attaches_over_tls(tenant: Tenant, tls_version: str) -> None:
-    output = run_client(*tenant.make_qemu_io_command("own/disk", f"NORMAL:-VERS-ALL:+VERS-TLS{tls_version}"))
-    assert "read 2097152/2097152" in output
+def test_qemu_attaches_over_tls(tenant: Tenant) -> None:
+    assert "read 2097152/2097152" in run_client(*tenant.make_qemu_io_command("own/disk", "NORMAL"))
+
+
+def test_tls_1_2_is_refused_with_the_cause(cluster: LocalCluster, tenant: Tenant) -> None:
+    command = tenant.make_qemu_io_command("own/disk", "NORMAL:-VERS-TLS1.3")
+    assert subprocess.run(command, capture_output=True, timeout=60, check=False).returncode != 0
+    wait_for_log_text(cluster.directory / "logs/tcp-gateway.log", "unsupported protocol")
 
 
 @contextmanager
@@ -111,12 +116,9 @@ def take_over_shards(cluster: LocalCluster) -> Iterator[None]:
 
 
 # After each takeover, the gateway probes the connection with a fragment of the next reply.
-@pytest.mark.parametrize(("tls_version", "size"), [("1.2", "64K"), ("1.3", "16M")])
-def test_qemu_writes_over_tls_during_takeovers(
-    cluster: LocalCluster, tenant: Tenant, tls_version: str, size: str
-) -> None:
+def test_qemu_writes_over_tls_during_takeovers(cluster: LocalCluster, tenant: Tenant) -> None:
     with take_over_shards(cluster):
-        output = run_client(*tenant.make_qemu_io_command("own/disk", f"NORMAL:-VERS-ALL:+VERS-TLS{tls_version}", size))
+        output = run_client(*tenant.make_qemu_io_command("own/disk", "NORMAL", "16M"))
     assert "failed" not in output
 
 

@@ -16,7 +16,7 @@ from harness.waiting import wait_until
 
 
 @pytest.mark.parametrize("competitor", ["attaches", "writes nearby", "reads through another gateway"])
-def test_largest_write_over_tls_1_2_succeeds_beside_other_clients(fleet: Fleet, competitor: str) -> None:
+def test_largest_write_over_tls_succeeds_beside_other_clients(fleet: Fleet, competitor: str) -> None:
     fleet.start_cluster(rack_count=4)
     export_name = fleet.create_volume("db", "128MiB", iops=6000)
     issue_tls_credential(fleet, "db")
@@ -24,7 +24,7 @@ def test_largest_write_over_tls_1_2_succeeds_beside_other_clients(fleet: Fleet, 
     fleet.limit_link_rate("tls", 50)
     writers = [fleet.connect_volume(export_name, "tls") for _ in range(2)]
     reader = fleet.connect_volume(export_name)
-    command = client.make_qemu_io_command(export_name, priority="NORMAL:-VERS-TLS1.3")
+    command = client.make_qemu_io_command(export_name)
     with subprocess.Popen([*command, "-c", "write -q -P 7 0 32M"]) as process:
         while process.poll() is None:
             if competitor == "attaches":

@@ -1,9 +1,7 @@
 #include "runtime/tls_stream.h"
 
-#include <openssl/ssl.h>
-
 #include "runtime/memory_stream.h"
-#include "runtime/tls_identity.h"
+#include "runtime/tls_handshake.h"
 #include "simulation/runtime/simulation.h"
 #include "simulation/runtime/status_matchers.h"
 #include "unit/runtime/stream_recorder.h"
@@ -52,8 +50,7 @@ struct TlsStreamTest : testing::Test {
   Task<> run_server(std::unique_ptr<Stream> transport) {
     auto accepted =
         co_await accept_tls(simulation, std::move(transport),
-                            {.find_key = [this](std::string identity) { return find_key(std::move(identity)); },
-                             .allows_tls_1_2 = allows_tls_1_2});
+                            {.find_key = [this](std::string identity) { return find_key(std::move(identity)); }});
     server_status = accepted.status();
     if (!accepted.ok()) co_return;
     EXPECT_EQ(accepted->identity, "tenant");
@@ -68,7 +65,6 @@ struct TlsStreamTest : testing::Test {
 
   simulation::Simulation simulation;
   Duration lookup_delay = 100ms;
-  bool allows_tls_1_2 = false;
   uint64_t records_per_key = kTlsRecordsPerKey;
   StreamRecorder client, server;
   Relay client_relay, server_relay;
@@ -90,43 +86,19 @@ TEST_F(TlsStreamTest, TransfersEncryptedDataInBothDirections) {
   EXPECT_GT(client.drain_count, 0);
 }
 
-TEST_F(TlsStreamTest, EachOfThousandsOfTls12ProbesSendsAByte) {
-  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
-  const std::shared_ptr<SSL> session(SSL_new(context.get()), SSL_free);
-  SSL_set_max_proto_version(session.get(), TLS1_2_VERSION);
-  SSL_set_psk_client_callback(session.get(), [](SSL*, const char*, char* identity, unsigned, uint8_t* key, unsigned) {
-    std::ranges::copy("tenant", identity);
-    return static_cast<unsigned>(std::ranges::copy("the correct key"sv, key).out - key);
-  });
-  SSL_set_bio(session.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  SSL_set_connect_state(session.get());
-  auto [client_end, server_end] = create_stream_pair(simulation);
-  client.attach_stream(std::move(client_end));
-  allows_tls_1_2 = true;
-  tasks.spawn(run_server(std::move(server_end)));
-  const auto read_plaintext = [&] {
-    simulation.advance_time(200ms);
-    BIO_write(SSL_get_rbio(session.get()), client.input.data(), static_cast<int>(client.input.size()));
-    client.input.clear();
-    std::string plaintext;
-    char byte = 0;
-    while (SSL_read(session.get(), &byte, 1) == 1) plaintext += byte;
-    while (BIO_read(SSL_get_wbio(session.get()), &byte, 1) == 1) client.stream->write_copy(get_object_bytes(byte));
-    return plaintext;
-  };
-  for (int round = 0; round < 3; ++round) read_plaintext();
-  ASSERT_OK(server_status);
-  ASSERT_TRUE(server.stream);
-  for (const int probe_count : {2, 30, 100, 2700}) {
+TEST_F(TlsStreamTest, EachOfThousandsOfProbesSendsAByte) {
+  run_handshake("tenant", "the correct key");
+  for (const int probe_count : {2, 30, 100, 12'000}) {
     for (int index = 0; index < probe_count; ++index) {
-      const size_t received_bytes = client.input.size();
+      const size_t received_bytes = server_relay.input.size();
       server.stream->send_probe(to_bytes("hello"sv));
       simulation.advance_time(1ms);
-      ASSERT_GT(client.input.size(), received_bytes) << "index=" << index;
+      ASSERT_GT(server_relay.input.size(), received_bytes) << "index=" << index;
     }
     const std::string reply = "hello" + std::string(40'000, 'x');
     server.stream->write_copy(to_bytes(reply));
-    ASSERT_TRUE(read_plaintext() == reply) << "probe_count=" << probe_count;
+    simulation.advance_time(1s);
+    ASSERT_TRUE(std::exchange(client.input, "") == reply) << "probe_count=" << probe_count;
   }
 }
 
@@ -177,17 +149,17 @@ TEST_F(TlsStreamTest, UpdatesItsKeyAfterTheRecordLimit) {
   records_per_key = 3;
   run_handshake("tenant", "the correct key");
   std::vector<size_t> sent_sizes;
-  for (int index = 0; index < 6; ++index) {
+  for (int index = 0; index < 7; ++index) {
     const size_t previous_size = client_relay.input.size();
     client.stream->write_copy(to_bytes("x"));
     simulation.advance_time(10ms);
     sent_sizes.push_back(client_relay.input.size() - previous_size);
   }
-  EXPECT_EQ(server.input, "xxxxxx");
+  EXPECT_EQ(server.input, "xxxxxxx");
   constexpr size_t kRecordBytes = 23;
   constexpr size_t kWithKeyUpdateBytes = kRecordBytes + 27;
-  EXPECT_THAT(sent_sizes, testing::ElementsAre(kRecordBytes, kRecordBytes, kWithKeyUpdateBytes, kRecordBytes,
-                                               kRecordBytes, kWithKeyUpdateBytes));
+  EXPECT_THAT(sent_sizes, testing::ElementsAre(kRecordBytes, kRecordBytes, kRecordBytes, kWithKeyUpdateBytes,
+                                               kRecordBytes, kRecordBytes, kWithKeyUpdateBytes));
 }
 
 TEST_F(TlsStreamTest, TimeoutCoversTheKeyLookup) {
@@ -196,10 +168,10 @@ TEST_F(TlsStreamTest, TimeoutCoversTheKeyLookup) {
   EXPECT_THAT(server_status, has_error(StatusCode::kDeadlineExceeded));
 }
 
-TEST(TlsIdentity, RefusesEveryTruncatedKeyExchange) {
-  const ByteSpan record = to_bytes("\x16\x03\x03\x00\x0a\x10\x00\x00\x06\x00\x04qemu"sv);
-  EXPECT_EQ(parse_key_exchange_identity(record), "qemu");
-  for (size_t size = 0; size < record.size(); ++size) EXPECT_FALSE(parse_key_exchange_identity(record.first(size)));
+TEST(TlsIdentity, RefusesEveryTruncatedExtension) {
+  const ByteSpan extension = to_bytes("\x00\x0a\x00\x04qemu"sv);
+  EXPECT_EQ(parse_psk_identity(extension), "qemu");
+  for (size_t size = 0; size < extension.size(); ++size) EXPECT_FALSE(parse_psk_identity(extension.first(size)));
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ inline constexpr uint64_t kCellBlocks = 16;
 constexpr double bound_write_units(uint64_t byte_count) {
   const double block_count = static_cast<double>(divide_rounding_up(std::max(byte_count, kBlockBytes), kBlockBytes));
   const double data_units = block_count * kBlockBytes / kIoUnitBytes;
-  const double write_back_units = std::clamp(data_units, 1.0, 4.0) * std::min(1 + (block_count - 1) / 64, 1.125);
+  const double write_back_units = std::clamp(data_units, 1.0, 4.0) * std::min(1 + (block_count - 1) / 20, 1.2);
   return data_units + write_back_units + 0.25;
 }
 
@@ -27,7 +27,7 @@ inline constexpr double kUnbatchedWriteUnits = 0.6;
 // A read that crosses a cell boundary needs a second request.
 constexpr double bound_read_units(uint64_t byte_count) {
   const double block_count = static_cast<double>(divide_rounding_up(std::max(byte_count, kBlockBytes), kBlockBytes));
-  return std::max(1.0, block_count * kBlockBytes / kIoUnitBytes) + std::min(0.5, (block_count - 1) / kCellBlocks);
+  return std::max(1.0, block_count * kBlockBytes / kIoUnitBytes) + std::min(0.5, (block_count - 1) / (kCellBlocks - 1));
 }
 
 }  // namespace fedpool::store

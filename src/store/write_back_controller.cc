@@ -102,7 +102,8 @@ WriteBackCache::Eviction WriteBackController::get_paced_eviction() const {
 }
 
 WriteBackCache::Eviction WriteBackController::get_urgent_eviction() const {
-  return {.max_blocks = get_limit_blocks() + urgent_count_ * kExcessBlocksPerWriteBack, .includes_moves = false};
+  return {.max_blocks = (is_short_of_blocks_ ? 0 : get_limit_blocks()) + urgent_count_ * kExcessBlocksPerWriteBack,
+          .includes_moves = is_short_of_blocks_};
 }
 
 bool WriteBackController::prepare_write_back(WriteBackCache::Eviction eviction) {
@@ -118,11 +119,12 @@ void WriteBackController::start_write_backs() {
     FEDPOOL_COVER("store.retained_home_replaced");
     cache_.replace_awaited_homes(std::bind_front(&BlockAllocator::allocate_stray_run, &allocator_));
   }
-  if (cache_.get_home_count() == 0) return;
-  for (auto eviction = get_urgent_eviction(); prepare_write_back(eviction); eviction = get_urgent_eviction()) {
+  for (auto eviction = get_urgent_eviction(); cache_.get_home_count() > 0 && prepare_write_back(eviction);
+       eviction = get_urgent_eviction()) {
     tasks_.spawn(run_write_back(eviction, urgent_count_, nullptr));
   }
-  if (!is_awaiting_permit_) tasks_.spawn(run_paced_write_backs());
+  is_short_of_blocks_ = false;
+  if (!is_awaiting_permit_ && cache_.get_home_count() > 0) tasks_.spawn(run_paced_write_backs());
 }
 
 // Entries are chosen after the wait, so that no commit can depend on a permit.

@@ -27,6 +27,8 @@ class WriteBackController {
   [[nodiscard]] bool may_log() const;
   // Call after applying a write with data; see WriteBackCache::add_write.
   void handle_write(const Change& change, std::vector<BlockRun>& freed_runs);
+  // Makes the next start_write_backs() empty the log without permits, because a commit waits for free blocks.
+  void request_blocks() { is_short_of_blocks_ = true; }
   void start_write_backs();
 
   // Moves `blocks` to the allocated blocks from `address` on; see WriteBackCache::move_block.
@@ -65,6 +67,7 @@ class WriteBackController {
   // Write-backs in flight with and without a permit.
   size_t paced_count_ = 0;
   size_t urgent_count_ = 0;
+  bool is_short_of_blocks_ = false;
   bool is_awaiting_permit_ = false;
   bool has_recent_write_ = false;
   bool is_draining_ = true;

@@ -40,7 +40,9 @@ BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockIndex& index
 
 bool BlockAllocator::prepare_blocks(uint64_t block_count) {
   const auto is_sufficient = [&] { return free_space_.get_free_block_count() >= block_count; };
-  if (!is_sufficient()) free_space_.withhold_zone({});
+  if (is_sufficient()) return true;
+  free_space_.withhold_zone({});
+  close_stray_run();
   tail_areas_.shrink_areas(is_sufficient);
   while (!is_sufficient() && !reservations_.empty()) sweep_reservation(/*is_forced=*/true);
   return is_sufficient();
@@ -119,10 +121,20 @@ void BlockAllocator::take_vacant_block(CellId cell_id, BlockAddress base, uint64
 }
 
 std::optional<BlockRun> BlockAllocator::allocate_stray_run(uint64_t max_blocks) {
+  if (open_stray_run_.block_count < max_blocks) close_stray_run();
+  // The holes are then mostly those of the log, whose cells must become free again.
+  if (open_stray_run_.block_count == 0 && may_strays_take_cells()) {
+    const std::optional<BlockRun> cells = free_space_.find_shortest_run(SpaceKind::kCells, kCellBlocks);
+    if (cells) open_stray_run_ = free_space_.take_prefix(*cells, kMinLogBlocks);
+  }
+  if (open_stray_run_.block_count > 0) return open_stray_run_.remove_prefix(max_blocks);
   std::optional<BlockRun> run = free_space_.find_shortest_run(SpaceKind::kHoles, max_blocks);
-  if (!run && may_strays_take_cells()) run = free_space_.find_shortest_run(SpaceKind::kCells, max_blocks);
   if (!run) run = free_space_.find_longest_run(SpaceKind::kHoles);
   return run ? std::optional(free_space_.take_prefix(*run, max_blocks)) : std::nullopt;
+}
+
+void BlockAllocator::close_stray_run() {
+  if (open_stray_run_.block_count > 0) free_space_.mark_free(std::exchange(open_stray_run_, {}));
 }
 
 void BlockAllocator::allocate_runs(BlockUse use, uint64_t block_count, RunList& runs) {

@@ -67,6 +67,7 @@ class BlockAllocator {
   };
 
   [[nodiscard]] bool may_strays_take_cells() const;
+  void close_stray_run();
   // Releases the next reservation in cyclic order if its object is gone, or if `is_forced`.
   void sweep_reservation(bool is_forced);
   // Allocates the last blocks of `block_count` in a tail area, if that saves a request.
@@ -82,6 +83,7 @@ class BlockAllocator {
   TailAreas tail_areas_;
   absl::btree_map<CellId, Reservation> reservations_;
   CellId swept_cell_id_;
+  BlockRun open_stray_run_;  // The remainder of the cells from which allocate_stray_run() takes.
 };
 
 }  // namespace fedpool::store

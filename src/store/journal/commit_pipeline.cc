@@ -184,8 +184,8 @@ bool CommitPipeline::prepare_blocks(uint64_t block_count) {
   if (allocator_.prepare_blocks(block_count)) return true;
   FEDPOOL_COVER("store.out_of_free_blocks");
   maintenance_.start_urgent_reclaim();
-  drop_cached_blocks();
-  return allocator_.prepare_blocks(block_count);
+  write_back_.request_blocks();
+  return false;
 }
 
 bool CommitPipeline::admit_change(Commit& commit) {
@@ -211,7 +211,8 @@ bool CommitPipeline::admit_change(Commit& commit) {
   if (!prepare_blocks(block_count)) {
     // Blocks become free with later commits, unless release 0.4.1 has let retained blocks take the spare ones.
     const uint64_t occupied_blocks = state_.index.get_data_block_count() + state_.index.get_retained_block_count();
-    if (occupied_blocks <= geometry_.capacity_blocks + kUndoSpareBlocks) return false;
+    if (occupied_blocks <= geometry_.capacity_blocks + kUndoSpareBlocks || get_cache().get_home_count() > 0)
+      return false;
     return handle_refusal(commit, absl::ResourceExhaustedError("retained blocks fill the device"));
   }
 

@@ -104,14 +104,20 @@ INSTANTIATE_TEST_SUITE_P(FillsAndAges, StoreCostTest,
                          testing::Combine(testing::Values(50, 60, 87, 95),
                                           testing::Values(History::kFresh, History::kAged, History::kFragmented)));
 
-TEST(StoreCostTest, RetainedBlocksStayWhereTheyAreWithinTheWriteBounds) {
+TEST(StoreCostTest, RetainedBlocksStayWhereTheyAreAndAddLittleCost) {
   uint64_t& replaced_count = test_hooks::get_coverage_counts().at("store.retained_home_replaced") = 0;
   CostHarness harness(80, History::kAged);
+  harness.simulation.advance_time(5s);
   harness.retains_versions = true;
   EXPECT_LE(harness.measure_writes(4, 300, kBatchWrites), bound_write_units(kIoUnitBytes));
   harness.retains_versions = false;
   harness.start_epoch();
-  expect_write_bounds(harness);
+  // A tenth of the blocks is now apart from its cell, and takes further requests.
+  EXPECT_LE(harness.measure_writes(1, 6000, kBatchWrites), bound_write_units(kBlockBytes));
+  for (const uint64_t size : {2, 4, 16}) {
+    EXPECT_LE(harness.measure_writes(size, 12000 / size, kBatchWrites), 1.2 * bound_write_units(to_byte_count(size)))
+        << "size=" << size;
+  }
   EXPECT_GT(replaced_count, 0);
   EXPECT_GT(harness.store->get_usage(kObject.grant_id).retained_bytes, to_byte_count(1100));
 }

@@ -49,7 +49,7 @@ records of that format add 0.01. Other designs, for uniform single writes:
 
 | Design | Units per write | Why not |
 |---|---|---|
-| Fill the free blocks in address order (model, `bench/store/model_gap_reads.py`) | 1.72 | No gain; it validates the model |
+| Fill the free blocks in address order (model, `model_gap_reads.py` of commit d2d4bcd0) | 1.72 | No gain; it validates the model |
 | Also read the live blocks between near free ones, and rewrite them with the data and its tail (model, cheapest reads) | 1.60 | We had estimated 1.5. It rewrites other tenants' blocks in place, for 7%. |
 | Batch for 5 ms even on an idle device | 1.37 | The median write takes 2.7 ms instead of 0.15 |
 | Sell less capacity: 70% or 66% full | 1.32, 1.18 | That changes the target |

@@ -12,8 +12,8 @@ namespace fedpool::store {
 // A store keeps each aligned group of this many blocks of an object contiguous on the device.
 inline constexpr uint64_t kCellBlocks = 16;
 
-// A write goes to the log, and its partial cells later to their homes. Includes the journal, the index and checkpoints.
-// Holds for a busy device, on which writes share commits; see kUnbatchedWriteUnits.
+// The partial cells of a write go to the log, and later to their homes. Includes the journal, the index and
+// checkpoints. Holds for a busy device, on which writes share commits; see kUnbatchedWriteUnits.
 constexpr double bound_write_units(uint64_t byte_count) {
   const double block_count = static_cast<double>(divide_rounding_up(std::max(byte_count, kBlockBytes), kBlockBytes));
   const double data_units = block_count * kBlockBytes / kIoUnitBytes;

@@ -3,8 +3,8 @@
 #include "simulation/runtime/device.h"
 #include "store/format/checkpoint.h"
 #include "store/format/journal_page.h"
-#include "store/format/packed_block.h"
 #include "store/store.h"
+#include "unit/store/packed_block_encoder.h"
 
 // Patches a valid disk image, optionally repairs its checksums, and then opens and uses the store.
 
@@ -95,9 +95,8 @@ void write_packed_block(FuzzedDataProvider& input, BlockAddress address, const P
   const std::vector<uint8_t> bytes = input.ConsumeBytes<uint8_t>(input.ConsumeIntegralInRange(0, 3900));
   const uint64_t position = input.ConsumeBool() ? input.ConsumeIntegral<uint64_t>()
                                                 : tail.page_number * kPagePayloadBytes + tail.payload_bytes;
-  Buffer block = start_packed_block(Buffer::allocate_zeroed(kBlockBytes), /*data_checksum=*/0, bytes.size()).value();
-  finish_packed_block({tail.key, position, bytes}, KeyedChecksum({}), block);
-  image.write_bytes(to_byte_count(address), block);
+  image.write_bytes(to_byte_count(address),
+                    encode_packed_block(Buffer::allocate_zeroed(kBlockBytes), {tail.key, position, bytes}));
 }
 
 // The checksum of an index page is in another record, so this patches a page without a disk.

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "base/test_hooks.h"
-#include "store/format/codec.h"
+#include "unit/store/packed_block_encoder.h"
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {
@@ -18,22 +18,8 @@ uint64_t get_coverage_count(const std::string& name) { return test_hooks::get_co
 
 const KeyedChecksum kKeyedChecksum({1});
 
-// Encodes a block as format version 4 did, with the fragment "record" at position 9.
 Buffer make_packed_block(const Buffer& data) {
-  constexpr std::string_view kFragment = "record";
-  std::string compressed(kBlockBytes, 0);
-  compressed.resize(LZ4_compress_default(to_text(data).data(), compressed.data(), kBlockBytes, kBlockBytes));
-  Encoder encoder;
-  encoder.put_fixed(static_cast<uint16_t>(kFragment.size()));
-  encoder.put_fixed(static_cast<uint16_t>(compressed.size()));
-  encoder.put_fixed(JournalKey{});
-  encoder.put_fixed(uint64_t{9});
-  encoder.put_bytes(to_bytes(kFragment));
-  encoder.put_bytes(to_bytes(compressed));
-  const uint32_t checksum = KeyedChecksum({}).compute_checksum(encoder.get_bytes());
-  Buffer block = Buffer::allocate_zeroed(kBlockBytes);
-  std::ranges::copy(encoder.get_bytes(), std::ranges::copy(get_object_bytes(checksum), block.data()).out);
-  return block;
+  return encode_packed_block(data, {.position = 9, .bytes = to_bytes("record")});
 }
 
 TEST(PackedBlockTest, ReturnsTheOriginalContentsOrAnErrorAfterAnyChangedByte) {

@@ -5,6 +5,7 @@
 #include "runtime/parallel.h"
 #include "shaper/shaper.h"
 #include "store/block_store.h"
+#include "store/io_cost.h"
 
 namespace fedpool::replication {
 
@@ -28,9 +29,12 @@ class ShapedStore {
   template <typename Operation>
   Task<Status> run_pieces(shaper::IoClass io_class, bool is_write, BlockRange blocks, Operation operation) {
     const uint64_t piece_blocks = get_max_piece_blocks(io_class);
-    return run_until_failure(scheduler_, divide_rounding_up(blocks.size(), piece_blocks), kMaxConcurrentPieces,
+    // Pieces that can hold whole cells of the store end at their boundaries.
+    const bool is_aligned = blocks.size() > piece_blocks && piece_blocks >= store::kCellBlocks;
+    const uint64_t origin = blocks.begin - (is_aligned ? blocks.begin % store::kCellBlocks : 0);
+    return run_until_failure(scheduler_, divide_rounding_up(blocks.end - origin, piece_blocks), kMaxConcurrentPieces,
                              [=, this](size_t index) -> Task<Status> {
-                               const uint64_t begin = blocks.begin + index * piece_blocks;
+                               const uint64_t begin = origin + index * piece_blocks;
                                const BlockRange piece = blocks.intersect({begin, begin + piece_blocks});
                                Result<shaper::Permit> permit =
                                    co_await acquire_permit(io_class, is_write, piece.size() * kBlockBytes);

@@ -8,6 +8,7 @@
 
 #include "base/token_bucket.h"
 #include "runtime/condition.h"
+#include "store/io_cost.h"
 
 namespace fedpool::shaper {
 namespace {
@@ -183,7 +184,10 @@ class DeadlineShaper final : public Shaper {
                                : std::clamp<Duration>((lowest_p99_ - 2 * kDeviceQueueTime) / kBackgroundRequestsPerP99,
                                                       0s, kMaxBackgroundRequestTime);
     const uint64_t unit_count = limit / std::max<Duration>(1us, profile_.get_service_time(kIoUnitBytes));
-    return std::clamp(unit_count * kIoUnitBytes, kIoUnitBytes, kMiB);
+    // A store writes whole cells only once.
+    constexpr uint64_t kCellBytes = store::kCellBlocks * kBlockBytes;
+    const uint64_t byte_count = std::clamp(unit_count * kIoUnitBytes, kIoUnitBytes, kMiB);
+    return byte_count < kCellBytes ? byte_count : byte_count - byte_count % kCellBytes;
   }
 
   void set_share(PoolId pool_id, PoolShare share) override {

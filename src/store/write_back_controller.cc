@@ -7,8 +7,10 @@ namespace fedpool::store {
 namespace {
 
 constexpr double kMinFillFraction = 0.55;
+// Below this, strays cost a write less than the log does, so a saturated device makes them.
+constexpr double kMinUrgentFillFraction = 0.7;
 // So few strays are cheap to gather later.
-constexpr uint64_t kEmptyDivisor = 256;
+constexpr double kMinPlacedFillFraction = 0.004;
 // Small strays are cached while this share of them has several blocks, because reading them needs a request for each.
 constexpr double kMinMultiBlockShare = 0.05;
 constexpr double kShareSmoothing = 1.0 / 256;
@@ -44,17 +46,18 @@ WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, c
       cache_(index),
       idle_timer_(scheduler, [this] { check_idleness(); }) {}
 
-bool WriteBackController::does_log_overwrites() const {
-  return options_.uses_write_back && index_.get_data_block_count() + index_.get_retained_block_count() >=
-                                         kMinFillFraction * geometry_.capacity_blocks;
+double WriteBackController::compute_fill_fraction() const {
+  return static_cast<double>(index_.get_data_block_count() + index_.get_retained_block_count()) / geometry_.capacity_blocks;
 }
 
+bool WriteBackController::does_log_overwrites() const { return options_.uses_write_back && compute_fill_fraction() >= kMinFillFraction; }
+
 bool WriteBackController::does_place_new_data() const {
-  return options_.uses_write_back && index_.get_data_block_count() >= geometry_.capacity_blocks / kEmptyDivisor;
+  return options_.uses_write_back && compute_fill_fraction() >= kMinPlacedFillFraction;
 }
 
 bool WriteBackController::may_log() const {
-  return does_log_overwrites() || cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_cell_blocks());
+  return compute_fill_fraction() >= kMinUrgentFillFraction || cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_cell_blocks());
 }
 
 // The log thus takes at most about two thirds of the cells that it could have.

@@ -23,7 +23,7 @@ class WriteBackController {
   // Whether overwrites, and whether first writes, keep their cells contiguous.
   [[nodiscard]] bool does_log_overwrites() const;
   [[nodiscard]] bool does_place_new_data() const;
-  // On a half-empty device, no commit waits for the log.
+  // Commits wait for a full log only on a nearly full device.
   [[nodiscard]] bool may_log() const;
   // Call after applying a write with data; see WriteBackCache::add_write.
   void handle_write(const Change& change, std::vector<BlockRun>& freed_runs);
@@ -41,6 +41,7 @@ class WriteBackController {
   [[nodiscard]] bool is_backlogged() const;
 
  private:
+  [[nodiscard]] double compute_fill_fraction() const;
   // Returns the number of homes above which write-backs start without a permit.
   [[nodiscard]] size_t get_limit_blocks() const;
   // Both select the entries for one more write-back.

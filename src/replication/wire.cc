@@ -102,7 +102,9 @@ std::string encode_extents(const ExtentList& extents) {
 
 std::optional<ExtentList> decode_extents(ByteSpan bytes) {
   ExtentList extents;
-  for (const WireExtent& encoded : decode_array<WireExtents>(bytes)) {
+  extents.reserve(bytes.size() / sizeof(WireExtent));
+  for (; bytes.size() >= sizeof(WireExtent); bytes = bytes.subspan(sizeof(WireExtent))) {
+    const auto encoded = decode_object<WireExtent>(bytes);
     const BlockRange blocks{encoded.begin_block, encoded.end_block_and_zero_flag >> 1};
     if (!is_valid_range(blocks) || (!extents.empty() && blocks.begin < extents.back().blocks.end)) return std::nullopt;
     extents.push_back({blocks, encoded.version, (encoded.end_block_and_zero_flag & 1) != 0});

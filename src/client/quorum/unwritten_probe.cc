@@ -25,16 +25,22 @@ Task<bool> probe_unwritten_blocks(Ownership& ownership, BlockRange blocks, Reque
   // A dropped member returns, with its failed writes, if the shard loses its majority before it converges.
   if (route.get_config().has_dropped_member()) co_return false;
   if (!route.is_write_quorum(members) || policy.find_late_members(route, members, options).any()) co_return false;
-  const TimePoint deadline = ownership.get_runtime().get_time() + policy.get_hedge_delay();
+  const TimePoint deadline = ownership.get_runtime().get_time() + 2 * policy.get_hedge_delay();
   Ownership::Wakeup wakeup(ownership);
   VersionDetector detector;
   MemberRequests probes(ownership, replication::FrameType::kProbe, blocks, options, wakeup, &detector);
   // An aborted write reappears if its holder runs out of space.
   probes.get_header().probe_flags = replication::RequestHeader::kStoredVersions;
-  for (const size_t index : MemberIndices(members)) probes.send_request(index);
+  // One replica suffices to show that the blocks are written.
+  const MemberSet sharing = route.find_with_unsent_frames(route.get_replicas());
+  probes.send_request(*MemberIndices(sharing.any() ? sharing : route.get_replicas()));
   while (!detector.has_version && !ownership.has_ended() && probes.get_failed().none()) {
+    if (probes.get_pending().none()) {
+      for (const size_t index : MemberIndices(probes.get_unsent())) probes.send_request(index);
+      if (probes.get_failed().any()) break;
+    }
     if (FEDPOOL_PLANTED_BUG("probe_only_read_quorum") &&
-        route.is_read_quorum(members & ~probes.get_pending(), detector.current_members)) {
+        route.is_read_quorum(probes.get_succeeded(), detector.current_members)) {
       co_return true;
     }
     if (probes.get_pending().none()) co_return route.is_read_quorum(members, detector.current_members);

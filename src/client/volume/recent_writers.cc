@@ -9,7 +9,7 @@ namespace {
 // Only the first entry of an origin may exceed this, up to as many again.
 constexpr size_t kMaxEntryCount = 64;
 // An origin that writes this often in a row is probably the only one again.
-constexpr size_t kLongRunLength = 1024;
+constexpr size_t kLongRunLength = 128;
 
 }  // namespace
 

@@ -44,7 +44,8 @@ void TrafficMeter::record_overdue_request() {
 }
 
 void TrafficMeter::record_shard_units(uint32_t shard_index, double io_units) {
-  (*counts_.mutable_shard_units())[shard_index] += io_units;
+  if (shard_index >= units_by_shard_.size()) units_by_shard_.resize(shard_index + 1);
+  units_by_shard_[shard_index] += io_units;
 }
 
 proto::ReportTrafficRequest TrafficMeter::take_report() {
@@ -55,6 +56,10 @@ proto::ReportTrafficRequest TrafficMeter::take_report() {
   }
   if (request_count > 0) counts_.set_p99_us(std::exp2(static_cast<double>(bucket_count) / kBucketsPerOctave));
   latency_histogram_ = {};
+  for (uint32_t index = 0; index < units_by_shard_.size(); ++index) {
+    if (units_by_shard_[index] > 0) (*counts_.mutable_shard_units())[index] = units_by_shard_[index];
+  }
+  units_by_shard_.clear();
   return std::exchange(counts_, {});
 }
 

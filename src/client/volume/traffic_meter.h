@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "base/units.h"
 #include "pool/pool.pb.h"
@@ -36,6 +37,7 @@ class TrafficMeter {
   void add_to_histogram(double io_units, Duration latency);
 
   proto::ReportTrafficRequest counts_;
+  std::vector<float> units_by_shard_;
   std::array<uint32_t, 26 * kBucketsPerOctave> latency_histogram_{};  // Per I/O unit, from 1 us to 67 s.
 };
 

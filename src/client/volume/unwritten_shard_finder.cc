@@ -38,13 +38,18 @@ Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(Block
   const uint64_t request_number = ++request_count_;
   if (waiting_blocks_.empty()) waiting_blocks_ = blocks;
   waiting_blocks_ = {std::min(waiting_blocks_.begin, blocks.begin), std::max(waiting_blocks_.end, blocks.end)};
+  waiting_block_count_ += blocks.size();
 
   PendingRequest request(pending_requests_, blocks);
   Mutex::Guard lock = co_await mutex_.lock();
   // A probe that started before this request may have missed an acknowledged write.
   if (shared_probe_.request_count < request_number) {
     shared_probe_ = {request_count_, std::exchange(waiting_blocks_, {})};
-    shared_probe_.indices = co_await probe_shards(shared_probe_.blocks, {}, deadline);
+    if (2 * std::exchange(waiting_block_count_, 0) >= shared_probe_.blocks.size()) {
+      shared_probe_.indices = co_await probe_shards(shared_probe_.blocks, {}, deadline);
+    } else {
+      shared_probe_.blocks = {};
+    }
   }
   ShardIndices indices = shared_probe_.indices;
   const bool needs_own_probe = shared_probe_.blocks != blocks;

@@ -14,7 +14,7 @@ inline constexpr size_t kMaxConcurrentProbes = 512;
 
 // Finds the shards in which a zeroing request needs no tombstone, because its blocks were never written. mkfs and image
 // copies zero whole new volumes, and tombstones cost a durable write each and are never dropped.
-// Requests that wait together share one probe of the range that spans them all.
+// Requests that wait together share one probe of the range that spans them all, if they cover half of it.
 class UnwrittenShardFinder {
  public:
   using ShardIndices = std::vector<uint32_t>;  // Sorted.
@@ -56,6 +56,7 @@ class UnwrittenShardFinder {
   uint64_t request_count_ = 0;
   // Spans the requests that have arrived since the last shared probe started.
   BlockRange waiting_blocks_;
+  uint64_t waiting_block_count_ = 0;  // The sum of their sizes.
 
   struct SharedProbe {
     uint64_t request_count = 0;  // When it started.

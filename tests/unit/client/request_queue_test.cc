@@ -244,6 +244,98 @@ TEST_F(RequestQueue, SmallZeroingsProbeConcurrently) {
   EXPECT_LT((simulation.get_time() - start_time) / 1ms, 50);
 }
 
+class SectorWrites : public RequestQueue {
+ protected:
+  static constexpr size_t kSectorBytes = 512;
+  static constexpr size_t kSectorCount = kBlockBytes / kSectorBytes;
+
+  // Writes the value index + 2 to each sector of block 0 at once.
+  void start_sector_writes(Gateway& gateway) {
+    for (size_t index = 0; index < kSectorCount; ++index) {
+      gateway.tasks.spawn([&, index]() -> Task<> {
+        const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kSectorBytes, index + 2));
+        statuses.push_back(co_await gateway.volume.write(index * kSectorBytes, data, gateway));
+      });
+    }
+  }
+
+  bool wait_for_results() {
+    return simulation.wait_until([&] { return statuses.size() == kSectorCount; }, 1min);
+  }
+
+  void expect_sectors(Gateway& gateway) {
+    const Result<Buffer> data = simulation.run_task(gateway.volume.read(0, kBlockBytes));
+    ASSERT_OK(data);
+    for (size_t index = 0; index < kBlockBytes; ++index) ASSERT_EQ(data->data()[index], index / kSectorBytes + 2);
+  }
+
+  Gateway& create_writer() {
+    create_shard(3, 0);
+    Gateway& gateway = add_gateway();
+    EXPECT_OK(write_blocks(gateway, 0, 1));
+    return gateway;
+  }
+
+  Version get_stored_version() {
+    const store::ObjectId object_id{servers[0].grant_id, volume_id};
+    return simulation.run_task(servers[0].instance->store->read_blocks(object_id, {0, 1}))->extents.front().version;
+  }
+
+  std::vector<Status> statuses;
+};
+
+TEST_F(SectorWrites, OfOneBlockShareOneVersion) {
+  Gateway& gateway = create_writer();
+  const Version version = get_stored_version();
+  start_sector_writes(gateway);
+  ASSERT_TRUE(wait_for_results());
+  EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
+  EXPECT_EQ(get_stored_version(), (Version{version.epoch, version.sequence + 1}));
+  expect_sectors(gateway);
+}
+
+TEST_F(SectorWrites, AreRepeatedTogetherInALaterEpoch) {
+  Gateway& gateway = create_writer();
+  servers[2].device.set_stalled(true);
+  start_sector_writes(gateway);
+  simulation.advance_time(100ms);
+  ASSERT_THAT(statuses, testing::IsEmpty());
+  const uint64_t epoch = get_stored_version().epoch;
+  ASSERT_EQ(read_block(add_gateway(), 1), 0);
+  servers[2].device.set_stalled(false);
+  ASSERT_TRUE(wait_for_results());
+  EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
+  EXPECT_GT(get_stored_version().epoch, epoch);
+  expect_sectors(gateway);
+}
+
+TEST_F(SectorWrites, DoNotTakeEffectAgainAfterAnotherGatewaysWrite) {
+  Gateway& gateway = create_writer();
+  servers[2].device.set_stalled(true);
+  start_sector_writes(gateway);
+  simulation.advance_time(100ms);
+  gateway.process.pause();
+  servers[2].device.set_stalled(false);
+  Gateway& other = add_gateway();
+  ASSERT_OK(write_blocks(other, 1, 1));
+  ASSERT_OK(write_blocks(other, 0, 99));
+  simulation.get_network().reset_connections(gateway.process);
+  gateway.process.resume();
+  ASSERT_TRUE(wait_for_results());
+  EXPECT_THAT(statuses, testing::Each(statuses.front()));
+  const Result<Buffer> data = simulation.run_task(other.volume.read(0, kBlockBytes));
+  ASSERT_OK(data);
+  EXPECT_EQ(std::ranges::count(*data, 99), kBlockBytes);
+}
+
+TEST_F(SectorWrites, FailTogetherWithoutAWriteQuorum) {
+  Gateway& gateway = create_writer();
+  servers[2].device.set_stalled(true);
+  start_sector_writes(gateway);
+  ASSERT_TRUE(wait_for_results());
+  for (const Status& status : statuses) EXPECT_TRUE(absl::IsDeadlineExceeded(status)) << status;
+}
+
 TEST_F(RequestQueue, WritesToAStalledDiskDelayNoReadAndFailTogether) {
   constexpr size_t kWriteCount = 1024;
   create_shard(3, 0);

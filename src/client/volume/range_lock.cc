@@ -11,14 +11,16 @@ RangeLock::MergedWrites::~MergedWrites() {
 }
 
 void RangeLock::MergedWrites::take_successors(RangeLock& lock) {
+  uint64_t end_byte = lock.end_byte_;
   for (auto next = std::next(lock.queue_.iterator_to(lock)); lock.has_successor_ && next != lock.queue_.end();) {
     RangeLock& other = *next++;
     if (!other.blocks_.overlaps(lock.blocks_)) continue;
     if (&other.origin_ != &lock.origin_ || other.data_.empty() || !other.deferred_writes_.empty() ||
-        other.blocks_.intersect(lock.blocks_) != other.blocks_) {
+        other.begin_byte_ < end_byte || other.blocks_.end > lock.blocks_.end) {
       return;
     }
     FEDPOOL_COVER("client.write_merged");
+    end_byte = other.end_byte_;
     other.leave_queue();
     other.state_ = State::kMerged;
     locks_.push_back(other);

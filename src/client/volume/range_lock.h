@@ -20,9 +20,10 @@ class RangeLock : public ListHook {
     ~MergedWrites();
 
     [[nodiscard]] bool is_empty() const { return locks_.empty(); }
-    // Takes the writes that directly follow the granted `lock`, lie within its blocks and have its origin.
+    // Takes the writes that directly follow the granted `lock`, have its origin, and continue its bytes
+    // within its blocks without an overlap.
     void take_successors(RangeLock& lock);
-    // Copies their bytes, in their order of arrival, to `data`, which starts at `first_block`.
+    // Copies their bytes to `data`, which starts at `first_block`.
     void copy_bytes(Buffer& data, uint64_t first_block) const;
     void set_result(const Status& status);
 

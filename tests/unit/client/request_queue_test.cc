@@ -209,7 +209,8 @@ TEST_F(RequestQueue, WritesOfOneBlockDoNotTimeOutWhileEarlierOnesComplete) {
   simulation.get_network().get_conditions().min_latency = simulation.get_network().get_conditions().max_latency = 10ms;
   const TimePoint start_time = simulation.get_time();
   EXPECT_OK(simulation.run_task(run_until_failure(gateway.process, kWriteCount, kWriteCount, [&](size_t index) {
-    return gateway.volume.write(index, Buffer::allocate_zeroed(1), gateway);
+    // Each overlaps the previous one, so that none is merged.
+    return gateway.volume.write(index, Buffer::allocate_zeroed(2), gateway);
   })));
   EXPECT_GT((simulation.get_time() - start_time) / 1s, 30);
 }

@@ -38,7 +38,7 @@ class ModelReplicaHost final : public replication::ReplicaHost {
     }
   }
 
-  void set_volumes(PoolId /*pool_id*/, std::vector<VolumeId> /*volume_ids*/, VolumeId /*next_volume_id*/) override {}
+  void set_volumes(PoolId /*pool_id*/, std::shared_ptr<const replication::VolumeSet> /*volumes*/) override {}
   void set_layout_recorder(replication::LayoutRecorder /*recorder*/) override {}
   [[nodiscard]] market::StandbySpace get_standby_space() const override { return {}; }
   [[nodiscard]] replication::ScrubProgress get_scrub_progress() const override { return {}; }

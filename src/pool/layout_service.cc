@@ -60,7 +60,8 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
 }
 
 proto::PoolLayout LayoutService::load_stored_layout(PoolId pool_id, const proto::LayoutSelection& selection) const {
-  proto::LayoutPart part = agent_.load_part(pool_id, 0, /*has_roster_members=*/false);
+  proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX, /*has_roster_members=*/false);
+  *part.mutable_catalog() = agent_.load_catalog(pool_id, selection);
   *part.mutable_catalog()->mutable_voters() = part.roster().voters();
   part.mutable_catalog()->mutable_shards()->Swap(part.mutable_configs());
   return select_parts(Collection(std::move(*part.mutable_catalog())), selection);

@@ -244,8 +244,9 @@ std::set<VolumeId> Member::list_stored_volumes() const {
 }
 
 void Member::set_volumes(std::shared_ptr<const VolumeSet> volumes) {
-  const size_t previous_deleted_count = std::exchange(volume_set_, std::move(volumes))->count_deleted();
-  if (volume_set_->count_deleted() == previous_deleted_count) return;
+  volume_set_ = std::move(volumes);
+  if (volume_set_->count_deleted() == deleted_volume_count_) return;
+  deleted_volume_count_ = volume_set_->count_deleted();
   // This also drops the states that late requests have created since the previous deletion.
   std::erase_if(volumes_, [&](const auto& entry) { return is_deleted(entry.first); });
   wake_waiters();

@@ -262,6 +262,7 @@ class Member {
   std::optional<CorruptRange> unreadable_range_;
   std::map<VolumeId, VolumeStatePtr> volumes_;
   std::shared_ptr<const VolumeSet> volume_set_ = std::make_shared<VolumeSet>();
+  size_t deleted_volume_count_ = 0;  // At the last set_volumes().
   SuspectBlocks suspect_blocks_{context_.metadata, grant_id_};
   SealSpace seal_space_{context_.metadata, grant_id_};
   uint64_t write_count_ = 0;

@@ -10,6 +10,7 @@
 #include "market/space_budget.h"
 #include "replication/fence_memory.h"
 #include "replication/layout.pb.h"
+#include "replication/volume_set.h"
 #include "store/extent.h"
 
 namespace fedpool::replication {
@@ -83,8 +84,9 @@ class ReplicaHost {
   virtual Task<> remove_replica(GrantId grant_id) = 0;
   // Delivers a committed config to the local members that it names. An older config is ignored.
   virtual void apply_config(const proto::ShardConfig& config) = 0;
-  // Deletes, and refuses I/O to, each volume below `next_volume_id` that is not in `volume_ids`.
-  virtual void set_volumes(PoolId pool_id, std::vector<VolumeId> volume_ids, VolumeId next_volume_id) = 0;
+  // Deletes, and refuses I/O to, the deleted `volumes` while the pool has a replica here. Call it again after each
+  // deletion from `volumes`.
+  virtual void set_volumes(PoolId pool_id, std::shared_ptr<const VolumeSet> volumes) = 0;
 
   [[nodiscard]] virtual std::optional<ReplicaStatus> get_status(GrantId grant_id) const = 0;
   [[nodiscard]] virtual market::StandbySpace get_standby_space() const = 0;

@@ -115,14 +115,10 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     for (const MemberPtr& member : pool->second.members) member->apply_config(config);
   }
 
-  void set_volumes(PoolId pool_id, std::vector<VolumeId> volume_ids, VolumeId next_volume_id) override {
+  void set_volumes(PoolId pool_id, std::shared_ptr<const VolumeSet> volumes) override {
     const auto pool = pools_.find(pool_id);
     if (pool == pools_.end()) return;
-    std::shared_ptr<const VolumeSet>& volumes = pool->second.volumes;
-    if (next_volume_id < volumes->next_id) return;
-    std::erase_if(volume_ids, [&](VolumeId volume_id) { return volumes->is_deleted(volume_id); });
-    std::ranges::sort(volume_ids);
-    volumes = std::make_shared<VolumeSet>(std::move(volume_ids), next_volume_id);
+    pool->second.volumes = volumes;
     for (const MemberPtr& member : pool->second.members) member->set_volumes(volumes);
   }
 

@@ -1,19 +1,18 @@
 #pragma once
 
-#include <algorithm>
-#include <vector>
+#include <absl/container/btree_set.h>
 
 #include "base/ids.h"
 
 namespace fedpool::replication {
 
-// The volumes of one pool. Its members on one server share one immutable instance.
+// The volumes of one pool. Its members on one server share one instance.
 struct VolumeSet {
-  std::vector<VolumeId> live_ids;  // Sorted.
+  absl::btree_set<VolumeId> live_ids;
   VolumeId next_id{};
 
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const {
-    return volume_id < next_id && !std::ranges::binary_search(live_ids, volume_id);
+    return volume_id < next_id && !live_ids.contains(volume_id);
   }
   [[nodiscard]] size_t count_deleted() const { return to_number(next_id) - live_ids.size(); }
 };

@@ -35,7 +35,8 @@ class ReplicaFuzzer final : private rpc::FrameHandler {
   explicit ReplicaFuzzer(fuzz::FuzzInput& input) : input_(input) {
     shaper_->set_share(PoolId{kId}, {.iops = 10'000, .p99 = 10ms});
     host_->add_replica(PoolId{kId}, GrantId{kId}, kMiB);
-    host_->set_volumes(PoolId{kId}, {VolumeId{1}}, VolumeId{3});
+    host_->set_volumes(PoolId{kId},
+                       std::make_shared<replication::VolumeSet>(replication::VolumeSet{{VolumeId{1}}, VolumeId{3}}));
     host_->apply_config(config_);
     client_->set_frame_handler(this);
   }

@@ -15,6 +15,8 @@ namespace fedpool::pool {
 namespace {
 
 constexpr std::string_view kKeyPrefix = "pool/";
+constexpr std::string_view kHeaderSuffix = "volume_header";  // Sorts after the keys of the volumes.
+constexpr std::string_view kLegacyCatalogSuffix = "volume_catalog";
 constexpr size_t kPoolIdDigitCount = 16;
 constexpr Duration kFlushDelay = 500ms;
 constexpr Duration kFlushRetryDelay = 30s;
@@ -32,8 +34,16 @@ std::string make_volume_key(PoolId pool_id, uint32_t volume_id) {
   return make_key(pool_id, fmt::format("volume/{}", volume_id));
 }
 
-// Changes are committed in key order, and this key sorts after those of the volumes that it lists.
-std::string make_catalog_key(PoolId pool_id) { return make_key(pool_id, "volume_catalog"); }
+// The catalog without its volumes. It has every stored volume below its next_volume_id.
+std::string make_header_key(PoolId pool_id) { return make_key(pool_id, kHeaderSuffix); }
+
+// A header declares the volumes deleted that are not stored, so it is written after them, and erased before them.
+// Deletions precede the header too, which would otherwise revive their volumes. Within a rank, the keys decide.
+int get_commit_rank(const store::MetadataChange& change) {
+  if (change.value) return 2;
+  if (change.key.ends_with(kHeaderSuffix)) return 0;
+  return change.key.ends_with(kLegacyCatalogSuffix) ? 3 : 1;
+}
 
 PoolId parse_pool_id(const std::string& key) {
   uint64_t number = 0;
@@ -62,44 +72,45 @@ Message LayoutStore::load_message(const std::string& key) const {
   return message;
 }
 
+// Up to release 0.4.1, the header listed the identifiers of its volumes.
+void LayoutStore::convert_legacy_catalog(PoolId pool_id) {
+  const std::string key = make_key(pool_id, kLegacyCatalogSuffix);
+  auto catalog = load_message<proto::PoolLayout>(key);
+  for (proto::VolumeLayout& volume : *catalog.mutable_volumes())
+    volume = load_volume(pool_id, VolumeId{volume.volume_id()});
+  // A catalog without one of its volumes would declare that volume deleted.
+  if (catalog.revision() > 0 && std::ranges::all_of(catalog.volumes(), &proto::VolumeLayout::segments_size))
+    save_catalog(std::move(catalog));
+  set_value(key, std::nullopt);
+}
+
 void LayoutStore::save_catalog(proto::PoolLayout catalog) {
   const PoolId pool_id{catalog.pool_id()};
-  if (catalog.revision() < load_catalog_index(pool_id).revision()) return;
+  if (catalog.revision() < load_catalog_header(pool_id).revision()) return;
   reserve_catalog(pool_id, 0);
+  name_indexes_.erase(pool_id);
   std::set<std::string> deleted_keys = list_keys(make_key(pool_id, "volume/"));
-  for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
-    const uint32_t volume_id = volume.volume_id();
-    deleted_keys.erase(make_volume_key(pool_id, volume_id));
-    save_volume(pool_id, volume);
-    volume.Clear();
-    volume.set_volume_id(volume_id);
-  }
+  for (const proto::VolumeLayout& volume : catalog.volumes())
+    deleted_keys.erase(make_volume_key(pool_id, volume.volume_id()));
   for (const std::string& key : deleted_keys) set_value(key, std::nullopt);
-  set_value(make_catalog_key(pool_id), catalog.SerializeAsString());
-  request_flush();
+  save_catalog_changes(std::move(catalog), {});
 }
 
-proto::PoolLayout LayoutStore::save_catalog_changes(proto::PoolLayout changes, const std::set<uint32_t>& deleted_ids) {
+void LayoutStore::save_catalog_changes(proto::PoolLayout changes, std::span<const uint32_t> deleted_ids) {
   const PoolId pool_id{changes.pool_id()};
-  proto::PoolLayout index = load_catalog_index(pool_id);
-  auto& entries = *index.mutable_volumes();
-  for (const proto::VolumeLayout& volume : changes.volumes()) {
-    save_volume(pool_id, volume);
-    if (volume.volume_id() >= index.next_volume_id()) entries.Add()->set_volume_id(volume.volume_id());
+  const auto name_index = name_indexes_.find(pool_id);
+  for (const uint32_t volume_id : deleted_ids) {
+    if (name_index != name_indexes_.end()) name_index->second.erase(load_volume(pool_id, VolumeId{volume_id}).name());
+    set_value(make_volume_key(pool_id, volume_id), std::nullopt);
   }
-  for (const uint32_t volume_id : deleted_ids) set_value(make_volume_key(pool_id, volume_id), std::nullopt);
-  entries.erase(std::remove_if(entries.begin(), entries.end(),
-                               [&](const auto& entry) { return deleted_ids.contains(entry.volume_id()); }),
-                entries.end());
-  changes.mutable_volumes()->Swap(&entries);
-  set_value(make_catalog_key(pool_id), changes.SerializeAsString());
+  for (proto::VolumeLayout& volume : *changes.mutable_volumes()) {
+    if (name_index != name_indexes_.end()) name_index->second[volume.name()] = VolumeId{volume.volume_id()};
+    replication::compact_volume(volume);
+    set_value(make_volume_key(pool_id, volume.volume_id()), volume.SerializeAsString());
+  }
+  changes.clear_volumes();
+  set_value(make_header_key(pool_id), changes.SerializeAsString());
   request_flush();
-  return changes;
-}
-
-void LayoutStore::save_volume(PoolId pool_id, proto::VolumeLayout volume) {
-  replication::compact_volume(volume);
-  set_value(make_volume_key(pool_id, volume.volume_id()), volume.SerializeAsString());
 }
 
 void LayoutStore::save_roster(PoolId pool_id, const proto::PoolRoster& roster) {
@@ -129,27 +140,45 @@ void LayoutStore::erase_config(PoolId pool_id, uint32_t shard_index) {
 }
 
 void LayoutStore::reserve_catalog(PoolId pool_id, uint64_t byte_count) {
-  metadata_.reserve_metadata(make_catalog_key(pool_id), byte_count);
+  metadata_.reserve_metadata(make_header_key(pool_id), byte_count);
 }
 
 void LayoutStore::erase_pool(PoolId pool_id) {
   reserve_catalog(pool_id, 0);
   for (const std::string& key : list_keys(make_key(pool_id, ""))) set_value(key, std::nullopt);
   roster_cache_.erase(pool_id);
+  name_indexes_.erase(pool_id);
 }
 
-proto::PoolLayout LayoutStore::load_catalog_index(PoolId pool_id) const {
-  return load_message<proto::PoolLayout>(make_catalog_key(pool_id));
+proto::PoolLayout LayoutStore::load_catalog_header(PoolId pool_id) const {
+  return load_message<proto::PoolLayout>(make_header_key(pool_id));
 }
 
-proto::PoolLayout LayoutStore::load_catalog(PoolId pool_id) const {
-  proto::PoolLayout catalog = load_catalog_index(pool_id);
-  for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
-    volume = load_message<proto::VolumeLayout>(make_volume_key(pool_id, volume.volume_id()));
-    // A catalog without one of its volumes would declare that volume deleted.
-    if (volume.segments().empty()) return {};
+proto::PoolLayout LayoutStore::load_catalog(PoolId pool_id, const proto::LayoutSelection& selection) const {
+  proto::PoolLayout catalog = load_catalog_header(pool_id);
+  auto& volumes = *catalog.mutable_volumes();
+  if (selection.has_all_volumes()) {
+    for (const std::string& key : list_keys(make_key(pool_id, "volume/"))) {
+      auto volume = load_message<proto::VolumeLayout>(key);
+      if (volume.segments().empty()) return {};
+      if (volume.volume_id() < catalog.next_volume_id()) volumes.Add(std::move(volume));
+    }
+    std::sort(volumes.pointer_begin(), volumes.pointer_end(),
+              [](const auto* first, const auto* second) { return first->volume_id() < second->volume_id(); });
+  } else if (catalog.revision() > 0 && !selection.volume_names().empty()) {
+    for (const VolumeId volume_id : select_volume_ids(get_name_index(pool_id), selection))
+      volumes.Add(load_volume(pool_id, volume_id));
   }
   return catalog;
+}
+
+const VolumeNameIndex& LayoutStore::get_name_index(PoolId pool_id) const {
+  const auto [name_index, is_new] = name_indexes_.try_emplace(pool_id);
+  if (!is_new) return name_index->second;
+  const proto::PoolLayout catalog = load_catalog(pool_id);
+  for (const proto::VolumeLayout& volume : catalog.volumes())
+    name_index->second[volume.name()] = VolumeId{volume.volume_id()};
+  return name_index->second;
 }
 
 proto::VolumeLayout LayoutStore::load_volume(PoolId pool_id, VolumeId volume_id) const {
@@ -176,8 +205,7 @@ proto::ShardConfig LayoutStore::load_config(PoolId pool_id, uint32_t shard_index
 
 proto::LayoutPart LayoutStore::load_part(PoolId pool_id, uint64_t known_revision, bool has_roster_members) const {
   proto::LayoutPart part;
-  proto::PoolLayout catalog = load_catalog_index(pool_id);
-  catalog.clear_volumes();
+  proto::PoolLayout catalog = load_catalog_header(pool_id);
   if (catalog.revision() > known_revision) catalog = load_catalog(pool_id);
   if (catalog.revision() > 0) *part.mutable_catalog() = std::move(catalog);
   *part.mutable_roster() = has_roster_members ? load_whole_roster(pool_id) : load_roster(pool_id);
@@ -234,8 +262,7 @@ Task<> LayoutStore::run_flushes() {
     is_flush_requested_ = false;
     ++started_flush_count_;
     std::map<PoolId, Status> errors;
-    // The stored catalog may list a volume that is to be deleted, so only a full store deletes first.
-    const Status status = co_await commit_pending_changes(std::string(kKeyPrefix), /*deletes_first=*/false);
+    const Status status = co_await commit_pending_changes(std::string(kKeyPrefix));
     if (!status.ok()) errors = co_await commit_each_pool();
     if (flush_errors_.empty() && !errors.empty()) {
       log_warning("cannot store the layouts of this server's pools: {}", get_message(status));
@@ -250,20 +277,20 @@ Task<> LayoutStore::run_flushes() {
 Task<std::map<PoolId, Status>> LayoutStore::commit_each_pool() {
   std::map<PoolId, Status> errors;
   for (const auto& [key, value] : pending_changes_) errors.try_emplace(parse_pool_id(key));
-  for (auto& [pool_id, status] : errors)
-    status = co_await commit_pending_changes(make_key(pool_id, ""), /*deletes_first=*/true);
+  for (auto& [pool_id, status] : errors) status = co_await commit_pending_changes(make_key(pool_id, ""));
   std::erase_if(errors, [](const auto& entry) { return entry.second.ok(); });
   co_return errors;
 }
 
-Task<Status> LayoutStore::commit_pending_changes(std::string prefix, bool deletes_first) {
+Task<Status> LayoutStore::commit_pending_changes(std::string prefix) {
   std::vector<store::MetadataChange> changes;
   changes.reserve(pending_changes_.size());
-  for (const bool has_value : {!deletes_first, deletes_first}) {
-    for (const auto& [key, value] : pending_changes_) {
-      if (value.has_value() == has_value && key.starts_with(prefix)) changes.push_back({key, value});
-    }
+  for (const auto& [key, value] : pending_changes_) {
+    if (key.starts_with(prefix)) changes.push_back({key, value});
   }
+  std::ranges::sort(changes, {}, [](const auto& change) {
+    return std::pair<int, std::string_view>(get_commit_rank(change), change.key);
+  });
   for (auto next = changes.begin(); next != changes.end();) {
     std::vector<store::MetadataChange> batch;
     for (size_t byte_count = 0; next != changes.end() && byte_count < kMaxCommitBytes; ++next) {

@@ -3,11 +3,13 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 #include "base/ids.h"
 #include "base/task_scope.h"
 #include "pool/member.pb.h"
+#include "pool/state/layout_selection.h"
 #include "runtime/condition.h"
 #include "store/metadata_store.h"
 
@@ -20,12 +22,15 @@ class LayoutStore {
  public:
   LayoutStore(Scheduler& scheduler, store::MetadataStore& metadata) : scheduler_(scheduler), metadata_(metadata) {}
 
-  // Each ignores a value that is older than the stored one. A volume without segments stands for the stored one.
+  // Call before any other method for a pool that an earlier release may have stored.
+  void convert_legacy_catalog(PoolId pool_id);
+  // Each ignores a value that is older than the stored one.
   void save_catalog(proto::PoolLayout catalog);
   void save_roster(PoolId pool_id, const proto::PoolRoster& roster);
   void save_config(const proto::ShardConfig& config);
-  // `changes` has only the volumes that differ from those of the stored catalog. Returns the new catalog index.
-  proto::PoolLayout save_catalog_changes(proto::PoolLayout changes, const std::set<uint32_t>& deleted_ids);
+  // `changes` has only the volumes that differ from those of the stored catalog. The time does not depend on the
+  // others.
+  void save_catalog_changes(proto::PoolLayout changes, std::span<const uint32_t> deleted_ids);
   // `changes` has only the members that differ from `base`. Does nothing unless the stored roster is that base.
   void save_roster_changes(PoolId pool_id, proto::PoolRoster changes, const proto::RosterBase& base);
   void erase_config(PoolId pool_id, uint32_t shard_index);
@@ -36,13 +41,14 @@ class LayoutStore {
   Task<Status> flush(PoolId pool_id);
 
   // These return an empty message if none is stored.
-  [[nodiscard]] proto::PoolLayout load_catalog(PoolId pool_id) const;
+  [[nodiscard]] proto::PoolLayout load_catalog(PoolId pool_id,
+                                               const proto::LayoutSelection& selection = get_full_selection()) const;
   [[nodiscard]] proto::VolumeLayout load_volume(PoolId pool_id, VolumeId volume_id) const;
   // Omits the members.
   [[nodiscard]] proto::PoolRoster load_roster(PoolId pool_id) const;
   [[nodiscard]] proto::ShardConfig load_config(PoolId pool_id, uint32_t shard_index) const;
-  // Its volumes have only their volume_id.
-  [[nodiscard]] proto::PoolLayout load_catalog_index(PoolId pool_id) const;
+  // Has no volumes.
+  [[nodiscard]] proto::PoolLayout load_catalog_header(PoolId pool_id) const;
   // The catalog has no volumes unless its revision is above `known_revision`.
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision = 0,
                                             bool has_roster_members = true) const;
@@ -58,17 +64,19 @@ class LayoutStore {
   [[nodiscard]] Message load_message(const std::string& key) const;
   [[nodiscard]] std::set<std::string> list_keys(const std::string& prefix) const;
   [[nodiscard]] proto::PoolRoster load_whole_roster(PoolId pool_id) const;
-  void save_volume(PoolId pool_id, proto::VolumeLayout volume);
+  [[nodiscard]] const VolumeNameIndex& get_name_index(PoolId pool_id) const;
   void set_value(std::string key, std::optional<std::string> value);
   void request_flush();
   Task<> run_flushes();
   Task<std::map<PoolId, Status>> commit_each_pool();
-  Task<Status> commit_pending_changes(std::string prefix, bool deletes_first);
+  Task<Status> commit_pending_changes(std::string prefix);
 
   Scheduler& scheduler_;
   store::MetadataStore& metadata_;
   std::map<std::string, std::optional<std::string>> pending_changes_;
   mutable std::map<PoolId, proto::PoolRoster> roster_cache_;  // The results of load_roster().
+  // Built by the first lookup by name, which a member gets only while no voter answers.
+  mutable std::map<PoolId, VolumeNameIndex> name_indexes_;
   uint64_t started_flush_count_ = 0;
   uint64_t finished_flush_count_ = 0;
   bool is_flush_requested_ = false;

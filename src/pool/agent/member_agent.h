@@ -43,6 +43,9 @@ class MemberAgent {
   // Returns the name of each pool with a grant here. The name is empty until the catalog has arrived.
   [[nodiscard]] std::map<PoolId, std::string> list_pools() const;
   [[nodiscard]] std::optional<PoolId> find_pool_id(std::string_view pool_name) const;
+  [[nodiscard]] proto::PoolLayout load_catalog(PoolId pool_id, const proto::LayoutSelection& selection) const {
+    return layout_store_.load_catalog(pool_id, selection);
+  }
   // Has no catalog if this server is no member of the pool.
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision,
                                             bool has_roster_members = true) const {

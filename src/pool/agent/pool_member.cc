@@ -88,14 +88,13 @@ bool AgentContext::try_acquire_directory_call() {
 
 PoolMember::PoolMember(AgentContext& context, PoolId pool_id)
     : context_(context), pool_id_(pool_id), report_scheduled_(context.server.runtime) {
-  const proto::PoolLayout catalog = context.layout_store.load_catalog(pool_id);
-  for (const proto::VolumeLayout& volume : catalog.volumes()) count_objects(volume, 1);
-  apply_catalog(catalog);
+  context.layout_store.convert_legacy_catalog(pool_id);
+  apply_catalog(context.layout_store.load_catalog(pool_id));
   tasks_.spawn(run_reports());
 }
 
 void PoolMember::add_grant(const proto::Grant& grant) {
-  grant_ids_.insert(GrantId{grant.grant_id()});
+  if (grant_ids_.insert(GrantId{grant.grant_id()}).second) context_.replica_host.set_volumes(pool_id_, volumes_);
   if (catalog_revision_ == 0) context_.layout_store.reserve_catalog(pool_id_, grant.catalog_bytes());
   reserve_seals(grant);
 }
@@ -131,14 +130,8 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
     adopt_catalog(std::move(*changes.mutable_catalog()));
   } else if (update.base_catalog_revision() == catalog_revision_) {
     const auto& deleted_ids = update.deleted_volume_ids();
-    const auto load_volume = [&](uint32_t id) { return context_.layout_store.load_volume(pool_id_, VolumeId{id}); };
-    for (const uint32_t volume_id : deleted_ids) count_objects(load_volume(volume_id), -1);
-    for (const proto::VolumeLayout& volume : changes.catalog().volumes()) {
-      count_objects(load_volume(volume.volume_id()), -1);
-      count_objects(volume, 1);
-    }
-    apply_catalog(
-        context_.layout_store.save_catalog_changes(changes.catalog(), {deleted_ids.begin(), deleted_ids.end()}));
+    apply_catalog_changes(std::move(*changes.mutable_catalog()),
+                          {deleted_ids.data(), static_cast<size_t>(deleted_ids.size())});
   }
   if (update.has_roster_base()) {
     context_.layout_store.save_roster_changes(pool_id_, changes.roster(), update.roster_base());
@@ -168,26 +161,52 @@ Task<> PoolMember::fetch_catalog_from(proto::ServerRef server) {
 }
 
 uint64_t PoolMember::get_block_count(VolumeId volume_id, uint32_t shard_index) const {
-  if (volume_id >= next_volume_id_) return 0;
+  if (volume_id >= volumes_->next_id) return 0;
   return count_shard_blocks(context_.layout_store.load_volume(pool_id_, volume_id), shard_index);
 }
 
 void PoolMember::adopt_catalog(proto::PoolLayout catalog) {
   if (catalog.revision() <= catalog_revision_) return;
-  object_counts_.clear();
-  for (const proto::VolumeLayout& volume : catalog.volumes()) count_objects(volume, 1);
   apply_catalog(catalog);
   context_.layout_store.save_catalog(std::move(catalog));
 }
 
 void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
   if (catalog.revision() == 0) return;
+  object_counts_.clear();
+  replication::VolumeSet volumes{.next_id = VolumeId{catalog.next_volume_id()}};
+  for (const proto::VolumeLayout& volume : catalog.volumes()) {
+    count_objects(volume, 1);
+    if (!volumes_->is_deleted(VolumeId{volume.volume_id()})) volumes.live_ids.insert(VolumeId{volume.volume_id()});
+  }
+  if (volumes.next_id >= volumes_->next_id) *volumes_ = std::move(volumes);
+  apply_catalog_header(catalog);
+}
+
+void PoolMember::apply_catalog_changes(proto::PoolLayout changes, std::span<const uint32_t> deleted_ids) {
+  // A crash may have left later volumes in the store, which are not counted.
+  const auto uncount_objects = [&](VolumeId volume_id) {
+    if (volume_id < volumes_->next_id) count_objects(context_.layout_store.load_volume(pool_id_, volume_id), -1);
+  };
+  for (const uint32_t volume_id : deleted_ids) {
+    uncount_objects(VolumeId{volume_id});
+    volumes_->live_ids.erase(VolumeId{volume_id});
+  }
+  for (const proto::VolumeLayout& volume : changes.volumes()) {
+    const VolumeId volume_id{volume.volume_id()};
+    uncount_objects(volume_id);
+    count_objects(volume, 1);
+    if (!volumes_->is_deleted(volume_id)) volumes_->live_ids.insert(volume_id);
+  }
+  volumes_->next_id = std::max(volumes_->next_id, VolumeId{changes.next_volume_id()});
+  apply_catalog_header(changes);
+  context_.layout_store.save_catalog_changes(std::move(changes), deleted_ids);
+}
+
+void PoolMember::apply_catalog_header(const proto::PoolLayout& catalog) {
   catalog_revision_ = catalog.revision();
   pool_name_ = catalog.name();
-  next_volume_id_ = VolumeId{catalog.next_volume_id()};
-  std::vector<VolumeId> volume_ids;
-  for (const proto::VolumeLayout& volume : catalog.volumes()) volume_ids.push_back(VolumeId{volume.volume_id()});
-  context_.replica_host.set_volumes(pool_id_, std::move(volume_ids), VolumeId{catalog.next_volume_id()});
+  context_.replica_host.set_volumes(pool_id_, volumes_);
   for (const GrantId grant_id : grant_ids_) {
     const auto held = context_.ledger.get_grants().find(grant_id);
     if (held != context_.ledger.get_grants().end()) reserve_seals(held->second);
@@ -300,7 +319,7 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
 Task<Status> PoolMember::report_through_directory() {
   // A manager awards grants only after the registration.
   const Result<proto::PoolRef> pool = co_await context_.server.directory.find_pool_by_id(
-      pool_id_, /*was_registered=*/true, context_.layout_store.load_part(pool_id_).catalog().registered_position());
+      pool_id_, /*was_registered=*/true, context_.layout_store.load_catalog_header(pool_id_).registered_position());
   bool is_deleted = absl::IsNotFound(pool.status());
   if (absl::IsFailedPrecondition(pool.status())) {
     is_deleted = co_await restore_tombstone(context_.server, context_.layout_store.load_part(pool_id_));

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <set>
+#include <span>
 
 #include "base/task_scope.h"
 #include "market/ledger.h"
@@ -75,6 +77,9 @@ class PoolMember {
 
  private:
   void apply_catalog(const proto::PoolLayout& catalog);
+  // Also stores them. See LayoutStore::save_catalog_changes().
+  void apply_catalog_changes(proto::PoolLayout changes, std::span<const uint32_t> deleted_ids);
+  void apply_catalog_header(const proto::PoolLayout& catalog);
   // `sign` is -1 for a volume that is deleted or replaced.
   void count_objects(const proto::VolumeLayout& volume, int sign);
   void reserve_seals(const proto::Grant& grant) const;
@@ -94,7 +99,8 @@ class PoolMember {
   std::string pool_name_;
   uint64_t catalog_revision_ = 0;
   std::map<uint32_t, uint32_t> object_counts_;  // By shard_index, according to the catalog.
-  VolumeId next_volume_id_{};
+  // A deleted volume stays deleted here, whatever a later catalog says.
+  std::shared_ptr<replication::VolumeSet> volumes_ = std::make_shared<replication::VolumeSet>();
   Address manager_address_;  // Empty if unknown.
   std::string blocked_reason_;
   proto::Resources provisional_;

@@ -292,7 +292,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   }
   if (state.get_snapshot().volumes_size() >= kMaxVolumeCount) {
     return absl::ResourceExhaustedError(
-        fmt::format("pool {} has the maximum of {} volumes", header.name(), kMaxVolumeCount));
+        fmt::format("pool {} has the maximum of {} volumes", header.name(), format_count(kMaxVolumeCount)));
   }
   proto::VolumeLayout volume;
   volume.set_volume_id(header.next_volume_id());

@@ -13,7 +13,7 @@
 
 namespace fedpool::pool {
 
-inline constexpr int kMaxVolumeCount = 1024;
+inline constexpr int kMaxVolumeCount = 20'000;
 inline constexpr int kMaxCredentialCount = 256;
 
 // Returns the target with the changes of `request`, not yet validated.

@@ -14,6 +14,14 @@ const proto::LayoutSelection& get_full_selection() {
   return selection;
 }
 
+std::set<VolumeId> select_volume_ids(const VolumeNameIndex& name_index, const proto::LayoutSelection& selection) {
+  std::set<VolumeId> volume_ids;
+  for (const std::string& name : selection.volume_names()) {
+    if (const auto entry = name_index.find(name); entry != name_index.end()) volume_ids.insert(entry->second);
+  }
+  return volume_ids;
+}
+
 void add_selected_volumes(proto::PoolLayout& layout,
                           const google::protobuf::RepeatedPtrField<proto::VolumeLayout>& volumes,
                           const proto::LayoutSelection& selection) {

@@ -2,11 +2,22 @@
 
 // Applies a proto::LayoutSelection.
 
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+#include <string>
+
+#include "base/ids.h"
 #include "pool/state.pb.h"
 
 namespace fedpool::pool {
 
+using VolumeNameIndex = absl::flat_hash_map<std::string, VolumeId>;
+
 const proto::LayoutSelection& get_full_selection();
+
+// Returns the volumes that `selection` has by name.
+std::set<VolumeId> select_volume_ids(const VolumeNameIndex& name_index, const proto::LayoutSelection& selection);
 
 void add_selected_volumes(proto::PoolLayout& layout,
                           const google::protobuf::RepeatedPtrField<proto::VolumeLayout>& volumes,

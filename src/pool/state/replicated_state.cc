@@ -15,9 +15,9 @@
 namespace fedpool::pool {
 namespace {
 
-constexpr size_t kMaxVolumeChangeCount = 256;
+constexpr size_t kMaxVolumeChangeCount = 4096;
 
-// A volume's key in the metadata map, and its entry in the catalog index.
+// A volume's key in the metadata map, and the overhead of that entry.
 constexpr uint64_t kCatalogEntryBytes = 56;
 
 // Returns the first of the sorted `volumes` whose identifier is at least `volume_id`.
@@ -49,7 +49,7 @@ ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
       volume_change_base_(snapshot_.catalog_revision()) {
   for (proto::VolumeLayout& volume : *snapshot_.mutable_volumes()) {
     replication::compact_volume(volume);
-    add_allocation(volume, 1);
+    index_volume(volume, 1);
   }
   std::ranges::for_each(*snapshot_.mutable_shards(), convert_stored_shard);
 }
@@ -104,7 +104,7 @@ void ReplicatedState::apply_volumes(const proto::PoolCommand& command) {
   for (const uint32_t volume_id : command.deleted_volume_ids()) {
     const auto stored = find_volume_position(volumes, volume_id);
     if (stored == volumes.end() || stored->volume_id() != volume_id) continue;
-    add_allocation(*stored, -1);
+    index_volume(*stored, -1);
     volumes.erase(stored);
     record_volume_change(volume_id);
   }
@@ -113,9 +113,9 @@ void ReplicatedState::apply_volumes(const proto::PoolCommand& command) {
     proto::VolumeLayout& stored = position != volumes.end() ? *position : *volumes.Add();
     FEDPOOL_CHECK(stored.volume_id() == 0 || stored.volume_id() == volume.volume_id(),
                   "the new volume_id={} is below volume_id={}", volume.volume_id(), stored.volume_id());
-    add_allocation(stored, -1);
+    index_volume(stored, -1);
     replication::compact_volume(stored = volume);
-    add_allocation(stored, 1);
+    index_volume(stored, 1);
     record_volume_change(volume.volume_id());
   }
 }
@@ -146,8 +146,14 @@ void ReplicatedState::append_events(const proto::PoolCommand& command) {
   if (events.size() > kMaxEventCount) events.DeleteSubrange(0, events.size() - kMaxEventCount);
 }
 
-void ReplicatedState::add_allocation(const proto::VolumeLayout& volume, int sign) {
-  if (volume.volume_id() != 0) catalog_bytes_ += sign * (kCatalogEntryBytes + volume.ByteSizeLong());
+void ReplicatedState::index_volume(const proto::VolumeLayout& volume, int sign) {
+  if (volume.volume_id() == 0) return;
+  if (sign > 0) {
+    name_index_[volume.name()] = VolumeId{volume.volume_id()};
+  } else {
+    name_index_.erase(volume.name());
+  }
+  catalog_bytes_ += sign * (kCatalogEntryBytes + volume.ByteSizeLong());
   std::vector<uint64_t> volume_bytes(allocated_bytes_.size());
   add_allocated_bytes(volume, volume_bytes);
   for (size_t index = 0; index < volume_bytes.size(); ++index) {
@@ -166,10 +172,8 @@ const proto::VolumeLayout* ReplicatedState::find_volume(VolumeId volume_id) cons
 }
 
 const proto::VolumeLayout* ReplicatedState::find_volume(std::string_view name) const {
-  for (const proto::VolumeLayout& volume : snapshot_.volumes()) {
-    if (volume.name() == name) return &volume;
-  }
-  return nullptr;
+  const auto entry = name_index_.find(std::string(name));
+  return entry == name_index_.end() ? nullptr : find_volume(entry->second);
 }
 
 uint64_t ReplicatedState::get_volume_bytes() const {
@@ -195,7 +199,12 @@ proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& se
   if (get_header().has_previous_target()) *catalog.mutable_previous_target() = get_header().previous_target();
   if (get_header().has_registered_position())
     *catalog.mutable_registered_position() = get_header().registered_position();
-  add_selected_volumes(catalog, snapshot_.volumes(), selection);
+  if (selection.has_all_volumes()) {
+    *catalog.mutable_volumes() = snapshot_.volumes();
+  } else {
+    for (const VolumeId volume_id : select_volume_ids(name_index_, selection))
+      *catalog.add_volumes() = *find_volume(volume_id);
+  }
   catalog.set_next_volume_id(get_header().next_volume_id());
   *catalog.mutable_credentials() = get_header().credentials();
   return catalog;

@@ -63,9 +63,10 @@ class ReplicatedState {
   void append_events(const proto::PoolCommand& command);
   void record_volume_change(uint32_t volume_id);
   // `sign` is -1 for a volume that is deleted or replaced. Requires a compacted volume.
-  void add_allocation(const proto::VolumeLayout& volume, int sign);
+  void index_volume(const proto::VolumeLayout& volume, int sign);
 
   proto::PoolSnapshot snapshot_;
+  VolumeNameIndex name_index_;
   std::vector<uint64_t> allocated_bytes_;
   std::vector<uint64_t> object_counts_;
   uint64_t catalog_bytes_ = 0;

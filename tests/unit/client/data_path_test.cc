@@ -260,10 +260,12 @@ TEST_F(DataPath, PoolThatTheDirectoryLacksFailsOnlyWhileNoMemberServesIt) {
 TEST_F(DataPath, VolumeIsDeletedOnlyIfNoMajorityHasIt) {
   create_shard(3, 1);
   Gateway& gateway = add_gateway();
-  servers[0].instance->host->set_volumes(PoolId{config.pool_id()}, {}, VolumeId{2});
+  servers[0].instance->host->set_volumes(
+      PoolId{config.pool_id()}, std::make_shared<replication::VolumeSet>(replication::VolumeSet{{}, VolumeId{2}}));
   ASSERT_OK(write_blocks(gateway, 0, 1));
   EXPECT_EQ(read_block(gateway, 0), 1);
-  servers[1].instance->host->set_volumes(PoolId{config.pool_id()}, {}, VolumeId{2});
+  servers[1].instance->host->set_volumes(
+      PoolId{config.pool_id()}, std::make_shared<replication::VolumeSet>(replication::VolumeSet{{}, VolumeId{2}}));
   EXPECT_THAT(write_blocks(gateway, 0, 2), simulation::has_error(absl::StatusCode::kNotFound, "volume is deleted"));
 }
 

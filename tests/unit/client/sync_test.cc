@@ -217,7 +217,9 @@ TEST_F(Sync, DeletedVolumeIsFreedAndRefusesRequests) {
   create_shard(3, 1);
   Gateway& gateway = add_gateway();
   ASSERT_OK(write_blocks(gateway, 0, 1));
-  for (Server& server : servers) server.instance->host->set_volumes(PoolId{config.pool_id()}, {}, VolumeId{2});
+  for (Server& server : servers)
+    server.instance->host->set_volumes(
+        PoolId{config.pool_id()}, std::make_shared<replication::VolumeSet>(replication::VolumeSet{{}, VolumeId{2}}));
   EXPECT_THAT(write_blocks(gateway, 0, 2), simulation::has_error(absl::StatusCode::kNotFound));
   simulation.advance_time(1s);
   EXPECT_EQ(servers[0].get_status().used_bytes, 0);

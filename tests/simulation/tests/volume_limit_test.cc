@@ -77,7 +77,7 @@ class VolumeLimit : public testing::Test {
     }
   }
 
-  LoadedCluster cluster{{.rack_count = 3, .servers_per_rack = 3, .hardware = {.device_bytes = 500 * kGiB}}};
+  LoadedCluster cluster{{.rack_count = 3, .servers_per_rack = 3, .hardware = {.device_bytes = 2 * kTiB}}};
   admin::AdminClient& admin = cluster.get_admin();
   PoolId pool_id = cluster.create_pool({.capacity_bytes = 2 * kVolumeCount * kVolumeBytes, .volume_bytes = 0});
 };

@@ -14,12 +14,16 @@ first replica returns as the only survivor. It does not know of D. After the rec
 | The copies fell, or no survivor has heard of D at all | It did not warn. |
 | D runs with another disk, and its former one is only unmounted | It let the new disk answer for the former one. |
 | Every member that the directory names is lost, and the pool has moved to D | It freed the pool's name without waiting for D. |
+| A volume whose creation is not confirmed lies only on shards of which no survivor has a config | It knew of neither, and did not wait. |
 
-The last three were found by reading the code for the same mistake.
+The last four were found by reading the code for the same mistake.
 
 **Fix.** One condition: the pool's group may have lost commits, and lost servers and old disks may be a majority of a shard, or no config of it survives.
 Then no fact in the surviving config counts. The plan waits for every silent disk that is not removed, lists and fences every removed
 one, and sets `may_lack_writes`. Gossip keeps only the ID of a removed server, so some are listed by that.
+
+To know of every shard, the survivors store the pool's shard count, and the manager allocates no volume before they have. Without that, each loss
+of the voters' majority would have to wait for every silent server.
 
 The warning now also appears after a plain loss of two of three racks, because the survivor cannot tell that from these cases. To keep it
 informative, `may_lack_known_writes` says whether the surviving config alone permits a loss.
@@ -30,4 +34,4 @@ the former case, which `HalfOfTheVoters.*` showed.
 
 The replacements of `MissedRepair.*` and `LostConfig.*` had stopped before the plan, so they no longer checked that a loss is reported. That hid the first variant.
 
-**Tests.** `StoppedHolder.*`, `MissedRepair.*`, `LostConfig.*` and `test_recovery_keeps_the_writes_of_a_stopped_holder`.
+**Tests.** `StoppedHolder.*`, `VolumeOnNewShards.*`, `MissedRepair.*`, `LostConfig.*` and `test_recovery_keeps_the_writes_of_a_stopped_holder`.

@@ -139,6 +139,7 @@ class Manager {
   TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_silent_majority_ = false;
   bool has_unpolled_writes_ = false;
+  int confirmed_shard_count_ = 1;  // See confirm_shard_count().
   Throttle fleet_check_throttle_{kFleetCheckInterval};
   TargetProgress target_progress_;
   std::string settings_;  // Encodes the parts of the header that concern every shard.

@@ -56,6 +56,7 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
   // A refusal is not committed, and so must not come from the outdated state of a deposed manager.
   FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.group.confirm_leadership());
   bool awaits_eviction = false;
+  bool awaits_shard_count = false;
   const auto make_checked_command = [&]() -> Result<proto::PoolCommand> {
     if (state.get_phase() == proto::PoolHeader::DELETING) {
       FEDPOOL_RETURN_IF_ERROR(lifecycle_.check_deletion_progress());
@@ -64,6 +65,8 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
     if (context_.needs_recovery()) return absl::UnavailableError("the pool is recovering from the loss of its quorum");
     Result<proto::PoolCommand> command = make_command();
     if (!command.ok()) return command;
+    awaits_shard_count = !command->volumes().empty() && confirmed_shard_count_ < state.get_shards().size();
+    if (awaits_shard_count) return absl::UnavailableError("the shard count is not confirmed");
     // A retry should see the space that another pool has freed since the last report.
     const auto request_report = [this](ServerId server_id) { sessions_.at(server_id).request_report(); };
     const Status status = check_metadata_space(context_, *command, request_report);
@@ -74,6 +77,12 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
   const TimePoint deadline = context_.get_time() + kEvictionTimeout;
   while (true) {
     Status status = co_await context_.log.commit_command(make_checked_command);
+    if (std::exchange(awaits_shard_count, false)) {
+      const int shard_count = state.get_shards().size();
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await confirm_shard_count(context_));
+      confirmed_shard_count_ = std::max(confirmed_shard_count_, shard_count);
+      continue;
+    }
     if (!std::exchange(awaits_eviction, false) || context_.get_time() >= deadline) co_return status;
     co_await sleep_for(context_.server.runtime, kEvictionPollInterval);
   }

@@ -205,6 +205,7 @@ proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& se
     for (const VolumeId volume_id : select_volume_ids(name_index_, selection))
       *catalog.add_volumes() = *find_volume(volume_id);
   }
+  catalog.set_shard_count(snapshot_.shards_size());
   catalog.set_next_volume_id(get_header().next_volume_id());
   *catalog.mutable_credentials() = get_header().credentials();
   return catalog;

@@ -106,13 +106,14 @@ void run_recovery(RunContext& context) {
   }
   FEDPOOL_COVER("exception.recovery_confirmed");
   context.permitted_losses.merge(list_shards_with_lost_quorum(context));
-  for (const proto::PoolRecovery& pool : plan->pools()) context.recovered_pool_ids.insert(PoolId{pool.pool_id()});
+  for (const proto::PoolRecovery& pool : plan->pools())
+    context.recovery_times[PoolId{pool.pool_id()}].insert(context.simulation.get_time());
   log_info("confirm the recovery: {}", context.cluster.confirm_recovery(*plan).ToString());
 }
 
 void check_accepted_losses(RunContext& context) {
   for (const auto& [pool_id, pool] : context.pools) {
-    if (!context.recovered_pool_ids.contains(pool_id)) continue;
+    if (!context.recovery_times.contains(pool_id)) continue;
     const auto events = context.cluster.run_task(context.cluster.get_admin().list_pool_events(pool.name));
     FEDPOOL_CHECK(events.ok(), "liveness: no events of a healthy pool: {}", events.status().ToString());
     for (const proto::PoolEvent& event : *events) {

@@ -66,8 +66,9 @@ struct RunContext {
   std::set<std::string> running_removed_names;
   std::set<ServerId> running_removed_ids;
   std::set<std::string> unreplaced_names;
-  // The pools that a confirmed recovery plan has listed, and the shards whose lost disks may have been a write quorum.
-  std::set<PoolId> recovered_pool_ids;
+  // When a confirmed recovery plan has listed each pool.
+  std::map<PoolId, std::set<TimePoint>> recovery_times;
+  // The shards whose lost disks may have been a write quorum.
   std::set<std::pair<PoolId, uint32_t>> permitted_losses;
   // By server name, while a fault has changed them.
   std::map<std::string, server::ServerOptions> original_options;

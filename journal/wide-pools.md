@@ -24,7 +24,7 @@ for empty. But such a voter gets a snapshot only by a message, so the sender now
 | List | 2.6 KB | The cause |
 | Ranges | A few bytes, until deletions and mixed stripe sizes scatter the shards with the most free space | Unbounded |
 | **Bitmap** | 170 B | Chosen |
-| Stripe a volume over few shards | Small | One volume could no longer use the pool's IOPS |
+| Stripe a volume over few shards | Small | One volume could no longer use the pool's IOPS. [Later solved](volume-width.md) |
 
 ## Attachments
 

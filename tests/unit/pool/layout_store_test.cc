@@ -60,7 +60,8 @@ class StoredCatalog : public testing::Test {
     uint64_t checked_count = first_count;
     const auto check_new_commit = [&] {
       // The next commit starts once the previous one is durable.
-      if (std::exchange(checked_count, metadata.get_commit_count()) == metadata.get_commit_count() && !is_flushed) return false;
+      if (std::exchange(checked_count, metadata.get_commit_count()) == metadata.get_commit_count() && !is_flushed)
+        return false;
       LayoutStore restarted(process, metadata);
       restarted.convert_legacy_catalog(kPoolId);
       check(restarted.load_catalog(kPoolId));
@@ -88,7 +89,8 @@ TEST_F(StoredCatalog, CrashNeitherDeletesALiveVolumeNorRevivesADeletedOne) {
     if (catalog.revision() == 2) EXPECT_EQ(*volume_ids.begin(), 2000);
   });
   layouts.erase_pool(kPoolId);
-  check_each_crash([](const proto::PoolLayout& catalog) { EXPECT_EQ(catalog.volumes_size(), catalog.revision() == 0 ? 0 : 3000); });
+  check_each_crash(
+      [](const proto::PoolLayout& catalog) { EXPECT_EQ(catalog.volumes_size(), catalog.revision() == 0 ? 0 : 3000); });
   EXPECT_THAT(metadata.get_entries(), testing::IsEmpty());
 }
 

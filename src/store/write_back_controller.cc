@@ -47,17 +47,21 @@ WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, c
       idle_timer_(scheduler, [this] { check_idleness(); }) {}
 
 double WriteBackController::compute_fill_fraction() const {
-  return static_cast<double>(index_.get_data_block_count() + index_.get_retained_block_count()) / geometry_.capacity_blocks;
+  return static_cast<double>(index_.get_data_block_count() + index_.get_retained_block_count()) /
+         geometry_.capacity_blocks;
 }
 
-bool WriteBackController::does_log_overwrites() const { return options_.uses_write_back && compute_fill_fraction() >= kMinFillFraction; }
+bool WriteBackController::does_log_overwrites() const {
+  return options_.uses_write_back && compute_fill_fraction() >= kMinFillFraction;
+}
 
 bool WriteBackController::does_place_new_data() const {
   return options_.uses_write_back && compute_fill_fraction() >= kMinPlacedFillFraction;
 }
 
 bool WriteBackController::may_log() const {
-  return compute_fill_fraction() >= kMinUrgentFillFraction || cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_cell_blocks());
+  return compute_fill_fraction() >= kMinUrgentFillFraction ||
+         cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_cell_blocks());
 }
 
 // The log thus takes at most about two thirds of the cells that it could have.

@@ -23,11 +23,11 @@ def test_unrelated_dead_server_blocks_a_recovery_only_if_a_shard_may_have_moved(
     export_name = fleet.create_volume("small", "1MiB", iops=100)
     fill_range(fleet.connect_volume(export_name), 1)
     pool = fleet.wait_for_healthy_pool("small")
-    holders = {*pool["members"], *pool["standbys"]}
     lost_names = pool["members"][:2] if loses_shard_majority else []
     while len(set(lost_names) & set(pool["voters"])) < 4:
         lost_names.append(min(set(pool["voters"]) - set(lost_names), key=lambda name: name in pool["members"]))
-    unrelated_name = max(set(fleet.list_server_names()) - holders - set(pool["voters"]))
+    # It joins after the directory has its voters, whose quorum a recovery needs.
+    unrelated_name = fleet.add_server("unrelated", "r7").name
     fleet.kill_processes(unrelated_name, *lost_names)
     fleet.set_join_addresses(*[name for name in fleet.list_server_names() if fleet.nodes[name].is_running][:3])
     remove_servers(fleet, *lost_names)

@@ -81,7 +81,10 @@ class Planner {
       const bool is_accepted = std::ranges::count(state.accepted_shard_indices(), config.shard_index()) > 0;
       plan_shard(config, is_accepted, recovery);
     }
-    if (recovery.has_group()) plan_lost_state(pool, state, recovery);
+    if (recovery.has_group()) {
+      plan_lost_state(pool, state, recovery);
+      await_directory_quorum();
+    }
     if (!recovery.has_group() && recovery.shards().empty()) return std::nullopt;
     // The shards need a manager, and so an election that silent voters may prevent.
     if (!recovery.has_group() && (group.replicas.empty() || !group.replicas.front().second.is_leader())) {
@@ -115,6 +118,16 @@ class Planner {
         !is_replaced_disk(server)) {
       awaited_names_.insert(server.name());
     }
+  }
+
+  // The rebuild of a pool's group asks the directory for its latest voters.
+  void await_directory_quorum() {
+    const GroupInspection& directory = cluster_.directory;
+    const auto has_answered = [&](ServerId server_id) { return cluster_.answered_servers.contains(server_id); };
+    if (directory.replicas.empty() ||
+        consensus::includes_majority(directory.replicas.front().second.config(), has_answered))
+      return;
+    for (const proto::ServerRef& voter : list_config_voters(directory)) await_unless_settled(voter);
   }
 
   [[nodiscard]] size_t count_lost(const ServerList& servers) const {

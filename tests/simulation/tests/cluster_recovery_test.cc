@@ -296,6 +296,42 @@ TEST(RecoveryPlan, ExcludesLostWritesIfTheVotersKeepTheirMajority) {
   EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
 }
 
+TEST(RecoveryPlan, NamesTheSilentDirectoryVotersThatARebuildNeeds) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 4});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  const proto::PoolStatus pool = cluster.get_pool_status(pool_id);
+  const std::vector<SimulatedServer*> directory_voters = list_voters(cluster, cluster.get_directory_group_id());
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  const auto is_holder = [&](SimulatedServer* server) {
+    return std::ranges::count(pool.members(), server->get_name()) +
+               std::ranges::count(pool.standbys(), server->get_name()) >
+           0;
+  };
+  std::vector<SimulatedServer*> lost_servers = voters;
+  std::ranges::sort(lost_servers, {},
+                    [&](SimulatedServer* server) { return std::ranges::count(pool.members(), server->get_name()); });
+  std::vector<std::string> lost_names;
+  for (SimulatedServer* server : std::span(lost_servers).first(4)) lost_names.push_back(server->get_name());
+  std::vector<SimulatedServer*> silent_servers;
+  for (SimulatedServer* server : directory_voters) {
+    if (!is_holder(server) && std::ranges::count(voters, server) == 0 && silent_servers.size() < 3)
+      silent_servers.push_back(server);
+  }
+  ASSERT_EQ(silent_servers.size(), 3);
+  for (SimulatedServer* server : silent_servers) server->crash();
+  destroy_and_remove(cluster, lost_names);
+
+  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
+  EXPECT_EQ(plan.pools_size(), 0);
+  ASSERT_GE(plan.blocked_size(), 1);
+  EXPECT_THAT(plan.blocked().rbegin()->server_names(), testing::Contains(silent_servers[0]->get_name()));
+  for (SimulatedServer* server : silent_servers) server->start();
+  cluster.advance_time(10s);
+  ASSERT_OK(cluster.recover());
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
+}
+
 TEST(RecoveryPlan, IsEmptyWhileRepairsNeedNoOperator) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});

@@ -19,7 +19,8 @@ Task<> run_startup(ModelServer& server, std::vector<Address> join_addresses) {
                                 .listen_address = server.get_address(),
                                 .join_addresses = std::move(join_addresses),
                                 .secret = rpc::ClusterSecret("secret of the scale simulation"),
-                                .profile = server.generation.profile};
+                                .profile = server.generation.profile,
+                                .write_cost = market::WriteCostSetting{1}};
   options.factories = {.create_endpoint = [&server](auto&&...) { return make_model_endpoint(server); },
                        .open_store = [&server](auto&&...) -> Task<Result<std::unique_ptr<store::Store>>> {
                          co_return make_model_store(server);

@@ -11,6 +11,7 @@
 #include "base/quantity.h"
 #include "replication/volume_layout.h"
 #include "runtime/parallel.h"
+#include "shaper/write_cost.h"
 #include "simulation/cluster/simulated_cluster.h"
 #include "slo/environment.h"
 #include "slo/repair_timeline.h"
@@ -138,10 +139,12 @@ class ScenarioRun {
                  100 - 100.0 * total.on_time_count / total.request_count, window_descriptions_[index]);
     }
     const size_t missed_count = std::reduce(missed_counts.begin(), missed_counts.end());
-    fmt::print("{}attainment={:.5f} missed={}/{} max_latency_ms={:.0f} converged_at_s={}\n", repair_report_,
-               1 - static_cast<double>(missed_count) / window_count, missed_count, window_count,
-               to_seconds(get_max_scored_latency()) * 1000,
-               converged_time_ > duration_ ? "never" : std::to_string(converged_time_ / 1s));
+    fmt::print(
+        "{}attainment={:.5f} missed={}/{} max_latency_ms={:.0f} converged_at_s={} sold={:.3f} nominal_sold={:.3f}\n",
+        repair_report_, 1 - static_cast<double>(missed_count) / window_count, missed_count, window_count,
+        to_seconds(get_max_scored_latency()) * 1000,
+        converged_time_ > duration_ ? "never" : std::to_string(converged_time_ / 1s),
+        get_sold_fraction(shaper::kStoreWriteSurcharge), get_sold_fraction(0));
   }
 
  private:
@@ -187,6 +190,22 @@ class ScenarioRun {
     return environment;
   }
 
+  // A scenario without the key is nominal, and null selects the default of the product.
+  [[nodiscard]] std::optional<market::WriteCostSetting> get_write_cost() const {
+    const json write_cost = scenario_.value("write_cost", json(1));
+    return write_cost.is_null() ? std::nullopt : std::optional(market::WriteCostSetting{write_cost.get<double>()});
+  }
+
+  // Of the targets, over the IOPS of the initial devices.
+  [[nodiscard]] double get_sold_fraction(double write_surcharge) const {
+    double sold_iops = 0;
+    for (const proto::PoolTarget& target : targets_) sold_iops += shaper::compute_target_iops(target, write_surcharge);
+    double device_iops = 0;
+    for (const json& generation : scenario_.at("fleet").at("generations"))
+      device_iops += generation.at("count").get<double>() * generation.at("iops").get<double>();
+    return sold_iops / device_iops;
+  }
+
   ClusterOptions make_cluster_options(uint64_t seed) {
     const json& fleet = scenario_.at("fleet");
     for (const json& generation : fleet.at("generations"))
@@ -199,6 +218,7 @@ class ScenarioRun {
         .rack_count = rack_count,
         .servers_per_rack = generations_.size() / rack_count,
         .gateway_count = rack_count,
+        .write_cost = get_write_cost(),
         .configure_server = [this](size_t server_index, server::ServerOptions& /*options*/, ServerHardware& hardware) {
           const json& generation = generations_.at(server_index);
           hardware = {.device_bytes = generation.at("capacity_mib").get<uint64_t>() * kMiB,
@@ -220,7 +240,9 @@ class ScenarioRun {
                               .p99 = pool.at("p99_ms").get<int>() * 1ms,
                               .copy_count = pool.at("copies"),
                               .write_percent = pool.at("write_percent"),
-                              .volume_bytes = volume_bytes};
+                              .volume_bytes = volume_bytes,
+                              .request_bytes = pool.value("request_bytes", kIoUnitBytes)};
+    targets_.push_back(options.to_target());
     PoolGroup& group = groups_[prefix];
     group.pool_ids.push_back(pool_ids_.emplace_back(cluster_.create_pool(options)));
     TenantResults& results = group.results.emplace_back();
@@ -529,6 +551,7 @@ class ScenarioRun {
   std::map<std::string, PoolGroup> groups_;
   std::deque<Tenant> tenants_;
   std::vector<PoolId> pool_ids_;
+  std::vector<proto::PoolTarget> targets_;
   std::string repair_report_;
   std::set<std::string> impaired_servers_;
   std::map<size_t, Duration> busy_times_;

@@ -22,6 +22,7 @@
 #include "rpc/call_errors.h"
 #include "rpc/hedged_call.h"
 #include "runtime/paced_queries.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::admin {
 namespace {
@@ -118,6 +119,7 @@ proto::PoolTarget make_target(const TargetChange& fields) {
   target.set_p99_us(fields.p99_us());
   target.set_copies(fields.has_copies() ? fields.copies() : kDefaultCopies);
   target.set_write_percent(fields.has_write_percent() ? fields.write_percent() : kDefaultWritePercent);
+  target.set_request_bytes(shaper::encode_request_bytes(fields.request_bytes()));
   return target;
 }
 
@@ -192,7 +194,8 @@ Task<Result<ClusterStatus>> AdminClient::get_cluster_status(PoolDetail detail,
   co_return ClusterStatus{*std::move(racks), *std::move(pools)};
 }
 
-Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run) {
+Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run,
+                                                     std::string* warning) {
   proto::CreatePoolRequest request;
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   request.set_name(pool_name);
@@ -201,7 +204,7 @@ Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, prot
   // An existing pool takes precedence over a shortfall, so that a repeated creation succeeds on a full fleet.
   const Status lookup = (co_await directory_.find_pool(pool_name)).status();
   if (!lookup.ok()) {
-    const Status creation = absl::IsNotFound(lookup) ? co_await send_pool_creation(request) : lookup;
+    const Status creation = absl::IsNotFound(lookup) ? co_await send_pool_creation(request, warning) : lookup;
     if (creation.ok()) co_return is_dry_run ? CreateOutcome::kWouldFit : CreateOutcome::kCreated;
     if (!absl::IsAlreadyExists(creation)) co_return creation;
   }
@@ -213,13 +216,15 @@ Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, prot
       fmt::format("pool '{}' already exists with another target: change its target instead", pool_name));
 }
 
-Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request) {
+Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request, std::string* warning) {
   const TimePoint deadline = runtime_.get_time() + kCreationTimeout;
   for (;; co_await sleep_for(runtime_, kRetryDelay)) {
     const auto contact = co_await fleet_.get_cluster_record();
     if (!contact.ok()) co_return contact.status();
     const Duration timeout = std::min(kCreationAttemptTimeout, deadline - runtime_.get_time());
-    const Status status = (co_await endpoint_.call(contact->server().address(), request, timeout)).status();
+    const auto response = co_await endpoint_.call(contact->server().address(), request, timeout);
+    if (response.ok() && warning != nullptr) *warning = response->warning();
+    const Status& status = response.status();
     if (!rpc::is_outcome_unknown(status) || runtime_.get_time() + kServerTimeout >= deadline) co_return status;
   }
 }
@@ -227,7 +232,8 @@ Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request) {
 Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_name, TargetChange change,
                                                              std::string* warning) {
   if (change.ByteSizeLong() == 0) {
-    co_return absl::InvalidArgumentError("nothing to change: give the capacity, IOPS, p99, copies or write percentage");
+    co_return absl::InvalidArgumentError(
+        "nothing to change: give the capacity, IOPS, p99, copies, write percentage or request size");
   }
   change.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   const auto response = co_await call_manager(pool_name, change, warning);

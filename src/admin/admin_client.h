@@ -146,12 +146,17 @@ class AdminClient {
 
   // Returns once the grants are held. Holds nothing on failure: kResourceExhausted names the shortfall, and
   // kAlreadyExists means that the pool exists with another target.
-  Task<Result<CreateOutcome>> create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run = false);
+  Task<Result<CreateOutcome>> create_pool(std::string pool_name, proto::PoolTarget target, bool is_dry_run = false,
+                                          std::string* warning = nullptr);
+  // Also keeps the IOPS for the loss of a rack. Concurrent requests do not see each other.
   Task<Result<PoolCreation>> create_and_assess_pool(std::string pool_name, proto::PoolTarget target,
                                                     PoolCreationOptions options);
   // Returns the new target once it is committed.
   Task<Result<proto::PoolTarget>> set_pool_target(std::string pool_name, TargetChange change,
                                                   std::string* warning = nullptr);
+  // Like set_pool_target(), but fails with kResourceExhausted if the change takes the IOPS for the loss of a rack.
+  Task<Result<proto::PoolTarget>> assess_and_set_pool_target(std::string pool_name, TargetChange change,
+                                                             std::string* warning = nullptr);
   // Deletes the volumes too. Unless `is_forced`, fails with kFailedPrecondition while one is attached, as
   // delete_volume() does.
   Task<Status> delete_pool(std::string pool_name, bool is_forced = false, std::string* warning = nullptr);
@@ -216,7 +221,8 @@ class AdminClient {
   // Calls every server. Raises `generation` to the highest one that any of them has.
   Task<Result<GatewayRevocation>> broadcast_gateway_generation(std::string gateway_name, uint32_t& generation);
   Task<Result<uint64_t>> count_fitting_pools(proto::PoolTarget target);
-  Task<Status> send_pool_creation(proto::CreatePoolRequest request);
+  Task<Status> send_pool_creation(proto::CreatePoolRequest request, std::string* warning);
+  Task<Result<std::vector<proto::RackSummary>>> list_recent_racks();
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;

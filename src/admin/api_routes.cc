@@ -69,6 +69,7 @@ TargetChange get_target_change(const ApiCall& call) {
     if (name == "iops") change.set_iops(value);
     if (name == "p99_ms") change.set_p99_us(value);
     if (name == "copies") change.set_copies(std::min<uint64_t>(value, UINT32_MAX));
+    if (name == "request_bytes") change.set_request_bytes(std::max<uint64_t>(value, 1));  // 0 would be the default.
     if (name == "write_percent") change.set_write_percent(std::min<uint64_t>(value, UINT32_MAX));
   }
   return change;
@@ -187,7 +188,8 @@ Reply create_pool(const ApiCall& call) {
 }
 
 Reply set_pool_target(const ApiCall& call) {
-  co_return make_response(co_await call.admin.set_pool_target(call.names[0], get_target_change(call), call.warning));
+  co_return make_response(
+      co_await call.admin.assess_and_set_pool_target(call.names[0], get_target_change(call), call.warning));
 }
 
 Reply delete_pool(const ApiCall& call) {
@@ -308,13 +310,13 @@ std::span<const ApiRoute> get_api_routes() {
        "/api/v1/pools/{pool}",
        create_pool,
        {"capacity_bytes", "iops", "p99_ms"},
-       {"copies", "write_percent"},
+       {"copies", "write_percent", "request_bytes"},
        {"dry_run", "require_headroom"}},
       {"PATCH",
        "/api/v1/pools/{pool}",
        set_pool_target,
        {},
-       {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent"}},
+       {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent", "request_bytes"}},
       {"DELETE", "/api/v1/pools/{pool}", delete_pool, {}, {}, {"force"}},
       {"GET", "/api/v1/pools/{pool}/events", list_pool_events},
       {"GET", "/api/v1/pools/{pool}/slo", get_pool_slo, {}, {}, {"since_s"}},

@@ -2,9 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <numeric>
 
 #include "base/quantity.h"
+#include "market/bid.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::admin {
 namespace {
@@ -12,31 +15,22 @@ namespace {
 // Above this fraction of the advertised resources, the reserve and fragmentation may keep a repair from fitting.
 constexpr double kMaxGrantedFraction = 0.9;
 
+uint64_t get_device_iops(const proto::PoolTarget& target, double write_surcharge) {
+  return static_cast<uint64_t>(shaper::compute_target_iops(target, write_surcharge));
+}
+
 struct Resource {
   uint64_t (*get_usable)(const proto::RackSummary&);
   uint64_t (proto::RackSummary::*get_granted)() const;
   // Of all copies.
-  uint64_t (*get_required)(const proto::PoolTarget&);
+  uint64_t (*get_required)(const proto::PoolTarget&, double write_surcharge);
 };
 
 constexpr Resource kCapacity{get_usable_bytes, &proto::RackSummary::granted_capacity_bytes,
-                             [](const proto::PoolTarget& target) { return target.capacity_bytes() * target.copies(); }};
+                             [](const proto::PoolTarget& target, double /*write_surcharge*/) {
+                               return target.capacity_bytes() * target.copies();
+                             }};
 constexpr Resource kIops{get_usable_iops, &proto::RackSummary::granted_iops, get_device_iops};
-
-// Returns the part of the pool's target that it has been granted. A repair restores only that, and the pool's own
-// status reports the rest.
-proto::PoolTarget get_granted_target(const proto::PoolStatus& pool) {
-  proto::PoolTarget target = pool.target();
-  if (pool.granted_bytes() == 0 || target.capacity_bytes() == 0) return target;
-  const uint64_t granted_copies =
-      std::max<uint64_t>({1, pool.min_copy_count(), pool.granted_bytes() / target.capacity_bytes()});
-  target.set_copies(std::min<uint64_t>(target.copies(), granted_copies));
-  target.set_capacity_bytes(std::min(target.capacity_bytes(), pool.granted_bytes() / target.copies()));
-  if (const uint64_t device_iops = get_device_iops(target); device_iops > pool.granted_iops()) {
-    target.set_iops(static_cast<double>(target.iops()) * pool.granted_iops() / device_iops);
-  }
-  return target;
-}
 
 // Returns how much of `resource` is missing if all pools of `status` must fit in `max_fraction` of `racks`.
 uint64_t compute_shortfall(const ClusterStatus& status, const std::vector<proto::RackSummary>& racks,
@@ -45,6 +39,7 @@ uint64_t compute_shortfall(const ClusterStatus& status, const std::vector<proto:
   std::ranges::transform(racks, std::back_inserter(amounts), resource.get_usable);
   std::erase(amounts, 0);
   std::ranges::sort(amounts, std::greater());
+  const proto::RackSummary fleet = sum_racks(status.racks);
   uint64_t shortfall = 0;
   // The k largest racks hold at most k copies of each pool, so the others must hold the rest.
   for (uint32_t skipped_count = 0; skipped_count < std::max<size_t>(1, amounts.size()); ++skipped_count) {
@@ -52,10 +47,11 @@ uint64_t compute_shortfall(const ClusterStatus& status, const std::vector<proto:
     for (const proto::PoolStatus& pool : status.pools) {
       const proto::PoolTarget target = get_granted_target(pool);
       const uint32_t copies = target.copies();
-      if (copies > skipped_count) required += resource.get_required(target) * (copies - skipped_count) / copies;
+      if (copies > skipped_count)
+        required += resource.get_required(target, fleet.write_surcharge()) * (copies - skipped_count) / copies;
     }
     // The grants on servers that are down are missing from the rack sums, but their pools still need them.
-    if (skipped_count == 0) required = std::max(required, std::invoke(resource.get_granted, sum_racks(status.racks)));
+    if (skipped_count == 0) required = std::max(required, std::invoke(resource.get_granted, fleet));
     if (required == 0) break;
     const auto usable = static_cast<double>(std::reduce(amounts.begin() + skipped_count, amounts.end()));
     shortfall = std::max(shortfall, required - std::min(required, static_cast<uint64_t>(max_fraction * usable)));
@@ -104,6 +100,19 @@ RackLossAssessment assess_largest_rack(const ClusterStatus& status, const Resour
 
 }  // namespace
 
+proto::PoolTarget get_granted_target(const proto::PoolStatus& pool) {
+  proto::PoolTarget target = pool.target();
+  if (pool.granted_bytes() == 0 || target.capacity_bytes() == 0) return target;
+  const uint64_t granted_copies =
+      std::max<uint64_t>({1, pool.min_copy_count(), pool.granted_bytes() / target.capacity_bytes()});
+  target.set_copies(std::min<uint64_t>(target.copies(), granted_copies));
+  target.set_capacity_bytes(std::min(target.capacity_bytes(), pool.granted_bytes() / target.copies()));
+  if (const uint64_t device_iops = get_device_iops(target, 0); device_iops > pool.granted_iops()) {
+    target.set_iops(static_cast<double>(target.iops()) * pool.granted_iops() / device_iops);
+  }
+  return target;
+}
+
 std::string get_state_name(proto::PoolState state) {
   if (state == proto::POOL_STATE_HEALTHY) return "healthy";
   return state == proto::POOL_STATE_DEGRADED ? "degraded" : "unavailable";
@@ -132,6 +141,8 @@ proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks) {
     sum.set_no_host_record_count(sum.no_host_record_count() + rack.no_host_record_count());
     sum.set_maintenance_count(sum.maintenance_count() + rack.maintenance_count());
     sum.set_maintenance_down_count(sum.maintenance_down_count() + rack.maintenance_down_count());
+    if (rack.advertised_iops() > 0 && (sum.advertised_iops() == 0 || rack.write_surcharge() < sum.write_surcharge()))
+      sum.set_write_surcharge(rack.write_surcharge());
     sum.set_advertised_capacity_bytes(sum.advertised_capacity_bytes() + rack.advertised_capacity_bytes());
     sum.set_advertised_iops(sum.advertised_iops() + rack.advertised_iops());
     sum.set_closed_capacity_bytes(sum.closed_capacity_bytes() + rack.closed_capacity_bytes());
@@ -169,6 +180,37 @@ std::string format_state_counts(const StateCounts& counts) {
     if (count > 0 || items.empty()) items.push_back(format_count(count) + " " + state);
   }
   return fmt::to_string(fmt::join(items, ", "));
+}
+
+uint64_t sum_sold_iops(const ClusterStatus& status, double write_surcharge) {
+  uint64_t sum = 0;
+  for (const proto::PoolStatus& pool : status.pools) sum += get_device_iops(get_granted_target(pool), write_surcharge);
+  return sum;
+}
+
+std::string check_rack_reserve(const std::vector<proto::RackSummary>& racks, const proto::PoolTarget& target,
+                               const proto::PoolTarget& held_target) {
+  const proto::RackSummary fleet = sum_racks(racks);
+  const int64_t rack_count = std::ranges::count_if(racks, [](const auto& rack) { return get_usable_iops(rack) > 0; });
+  // Without a further rack there is no repair.
+  if (shaper::is_overselling(fleet.write_surcharge()) || rack_count <= target.copies()) return "";
+  const double required_iops = shaper::compute_target_iops(target, fleet.write_surcharge());
+  const double held_iops = shaper::compute_target_iops(held_target, fleet.write_surcharge());
+  const auto get_available_iops = [&](uint64_t usable_iops) {
+    return held_iops + std::max(0.0, (1 - market::kIopsReserve) * static_cast<double>(usable_iops) -
+                                         static_cast<double>(fleet.granted_iops()));
+  };
+  // A raised target that the whole fleet cannot meet holds only provisional grants, which a repair reclaims.
+  if (held_target.iops() > 0 && required_iops > get_available_iops(get_usable_iops(fleet))) return "";
+  const proto::RackSummary& largest = *std::ranges::max_element(racks, {}, get_usable_iops);
+  const double available_iops = get_available_iops(get_usable_iops(fleet) - get_usable_iops(largest));
+  if (required_iops <= available_iops) return "";
+  const auto fitting_iops = static_cast<uint64_t>(static_cast<double>(target.iops()) * available_iops / required_iops);
+  return fmt::format(
+      "the fleet is short of {} device IOPS, because it keeps what the loss of its largest rack ({}) "
+      "needs; add servers{}",
+      format_count(static_cast<uint64_t>(std::ceil(required_iops - available_iops))), largest.rack(),
+      fitting_iops > 0 ? fmt::format(" or lower --iops to {}", fitting_iops) : "");
 }
 
 RackLossAssessment assess_rack_loss(const ClusterStatus& status) {

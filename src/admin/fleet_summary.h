@@ -57,9 +57,17 @@ struct RackLossAssessment {
   bool is_unknown = false;
 };
 
-inline uint64_t get_device_iops(const proto::PoolTarget& target) {
-  return target.iops() * (100 - target.write_percent() + target.write_percent() * target.copies()) / 100;
-}
+// Returns the part of the pool's target that it has been granted. A repair restores only that, and the pool's own
+// status reports the rest.
+proto::PoolTarget get_granted_target(const proto::PoolStatus& pool);
+
+// Returns what the granted targets of the pools cost with `write_surcharge`.
+uint64_t sum_sold_iops(const ClusterStatus& status, double write_surcharge);
+
+// Returns a refusal if `target` takes IOPS that the repair of a lost rack needs, or an empty string. It replaces
+// `held_target`, which is empty for a new pool. A fleet in which a server oversells keeps no such reserve.
+std::string check_rack_reserve(const std::vector<proto::RackSummary>& racks, const proto::PoolTarget& target,
+                               const proto::PoolTarget& held_target = {});
 
 // Estimates from the sums per rack; latency targets do not matter, because a repair ignores them.
 RackLossAssessment assess_rack_loss(const ClusterStatus& status);

@@ -96,6 +96,7 @@ Status replace_flag_names(const Status& status) {
                                                                               {" --p99", " p99_ms"},
                                                                               {" --copies", " copies"},
                                                                               {" --write-percent", " write_percent"},
+                                                                              {" --request-size", " request_bytes"},
                                                                               {" --size", " size_bytes"},
                                                                               {" --duration", " duration_ms"},
                                                                               {" --force", " force=true"}});

@@ -6,6 +6,7 @@
 
 #include "admin/fleet_summary.h"
 #include "base/server_ref.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::admin {
 namespace {
@@ -65,6 +66,7 @@ Json make_json(const proto::ServerRecord& record) {
           {"id", format_server_id(record.server())},
           {"advertised", make_resources(offer.advertised_capacity_bytes(), offer.advertised_iops())},
           {"granted", make_resources(offer.granted_capacity_bytes(), offer.granted_iops())},
+          {"write_cost", std::round(100 * (1 + offer.write_surcharge())) / 100},
           {"used_bytes", offer.used_bytes()},
           {"latency_ms", make_milliseconds(offer.latency_us())},
           {"scrub_percent", offer.scrub_percent()},
@@ -94,7 +96,8 @@ Json make_json(const proto::PoolTarget& target) {
           {"iops", target.iops()},
           {"p99_ms", make_milliseconds(target.p99_us())},
           {"copies", target.copies()},
-          {"write_percent", target.write_percent()}};
+          {"write_percent", target.write_percent()},
+          {"request_bytes", shaper::get_request_bytes(target.request_bytes())}};
 }
 
 Json make_json(const proto::MoveStatus& move) {
@@ -208,6 +211,8 @@ Json make_json(const ClusterStatus& status) { return make_json(status, status.po
 
 Json make_json(const ClusterStatus& status, std::span<const proto::PoolStatus> pools, PoolDetail detail) {
   Json document = make_rack_totals(sum_racks(status.racks));
+  document["sold_iops"] = {{"nominal", sum_sold_iops(status, 0)},
+                           {"true", sum_sold_iops(status, shaper::kStoreWriteSurcharge)}};
   document["pool_counts"] = make_state_counts(count_pools_by_state(status.pools));
   const RackLossAssessment assessment = assess_rack_loss(status);
   document["largest_rack_loss"] = {{"rack", assessment.rack},

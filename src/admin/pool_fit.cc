@@ -15,7 +15,8 @@ double count_admissible_copies(const proto::Bid& bid, const proto::Grant& copy) 
   const double free_bytes =
       static_cast<double>(market::get_capacity_limit(bid, false)) - static_cast<double>(bid.granted_bytes());
   const double free_iops = std::min(market::get_unsold_iops(bid), market::get_latency_iops_limit(bid, copy));
-  return std::max(0.0, std::min(free_bytes / static_cast<double>(copy.capacity_bytes()), free_iops / copy.iops()));
+  return std::max(0.0, std::min(free_bytes / static_cast<double>(copy.capacity_bytes()),
+                                free_iops / market::get_charged_iops(bid, copy)));
 }
 
 }  // namespace

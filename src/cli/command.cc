@@ -8,6 +8,7 @@
 #include "base/export_name.h"
 #include "base/names.h"
 #include "base/quantity.h"
+#include "market/write_cost_setting.h"
 
 namespace fedpool::cli {
 namespace {
@@ -114,6 +115,9 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
       if (!percent.ok()) return percent.status();
       return Value{.text = stripped, .number = *percent};
     }
+    case ValueType::kWriteCost:
+      FEDPOOL_RETURN_IF_ERROR(market::parse_write_cost(stripped).status());
+      return Value{.text = stripped};
     case ValueType::kDuration: {
       const Result<Duration> duration = parse_duration(stripped);
       if (!duration.ok()) return duration.status();
@@ -137,7 +141,8 @@ std::string get_value_name(const Parameter& parameter) {
                                                             {ValueType::kPercent, "PERCENT"},
                                                             {ValueType::kSize, "SIZE"},
                                                             {ValueType::kByteRate, "RATE"},
-                                                            {ValueType::kDuration, "DURATION"}};
+                                                            {ValueType::kDuration, "DURATION"},
+                                                            {ValueType::kWriteCost, "FACTOR"}};
   return parameter.value_name.empty() ? kValueNames.at(parameter.type) : parameter.value_name;
 }
 

@@ -29,6 +29,7 @@ enum class ValueType {
   kSize,
   kByteRate,
   kDuration,
+  kWriteCost,  // See market::parse_write_cost().
 };
 
 struct Parameter {

@@ -172,7 +172,7 @@ Status LocalFleet::load_settings(const Arguments& arguments) {
     const bool is_growth = name == "--servers" && value.number > settings_.get_number(name);
     const bool is_unchanged =
         value.number != 0 ? value.number == settings_.get_number(name) : value.text == settings_.get_text(name);
-    if (!is_address && !is_growth && !is_unchanged) {
+    if (!is_address && !is_growth && name != "--write-cost" && !is_unchanged) {
       return absl::InvalidArgumentError(
           fmt::format("{} {} contradicts {}: omit the flag, or choose another --dir", name, value.text, path.string()));
     }
@@ -245,6 +245,8 @@ LocalFleet::Process LocalFleet::make_server(size_t index) const {
     const char* flag = kDiskFlags[flag_index];
     words.insert(words.end(), {flag, settings_.contains(flag) ? settings_.get_text(flag) : model[flag_index]});
   }
+  if (settings_.contains("--write-cost"))
+    words.insert(words.end(), {"--write-cost", settings_.get_text("--write-cost")});
   if (!is_uncapped) words.emplace_back("--emulate-device");
   return {name, words};
 }

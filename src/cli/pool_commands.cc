@@ -12,6 +12,7 @@ admin::TargetChange get_target_change(const Arguments& arguments) {
   if (arguments.contains("--p99")) change.set_p99_us(arguments.get_duration("--p99") / 1us);
   if (arguments.contains("--copies")) change.set_copies(arguments.get_number("--copies"));
   if (arguments.contains("--write-percent")) change.set_write_percent(arguments.get_number("--write-percent"));
+  if (arguments.contains("--request-size")) change.set_request_bytes(arguments.get_number("--request-size"));
   return change;
 }
 
@@ -35,7 +36,7 @@ Task<Status> create_pool(Session session) {
 Task<Status> set_pool_target(Session session) {
   const std::string name = session.arguments.get_text("NAME");
   const Result<proto::PoolTarget> target =
-      co_await session.admin.set_pool_target(name, get_target_change(session.arguments));
+      co_await session.admin.assess_and_set_pool_target(name, get_target_change(session.arguments));
   if (!target.ok()) co_return target.status();
   print_text(fmt::format("Pool {} has the new target: {}", name, format_text(*target)));
   print_line("'fedpool pool show {}' reports whether it is met, and any shortfall.", name);
@@ -67,28 +68,33 @@ Task<Status> delete_pool(Session session) {
 }
 
 std::vector<Parameter> make_target_parameters(const Parameter& name, bool is_new) {
-  return {name,
-          {.name = "--capacity",
-           .type = ValueType::kSize,
-           .help = "Total size of the pool's volumes",
-           .is_required = is_new},
-          {.name = "--iops",
-           .type = ValueType::kCount,
-           .help = "Requests per second; one above 16 KiB counts as its size / 16 KiB",
-           .is_required = is_new},
-          {.name = "--p99",
-           .type = ValueType::kDuration,
-           .help = "Latency that 99% of the requests stay within",
-           .is_required = is_new},
-          {.name = "--copies",
-           .type = ValueType::kCount,
-           .help = "Copies of each block, in distinct racks: 1 to 5",
-           .default_value = is_new ? std::to_string(admin::kDefaultCopies) : "",
-           .max_count = 5},
-          {.name = "--write-percent",
-           .type = ValueType::kPercent,
-           .help = "Expected share of writes in --iops",
-           .default_value = is_new ? std::to_string(admin::kDefaultWritePercent) : ""}};
+  return {
+      name,
+      {.name = "--capacity",
+       .type = ValueType::kSize,
+       .help = "Total size of the pool's volumes",
+       .is_required = is_new},
+      {.name = "--iops",
+       .type = ValueType::kCount,
+       .help = "Requests per second; one above 16 KiB counts as its size / 16 KiB",
+       .is_required = is_new},
+      {.name = "--p99",
+       .type = ValueType::kDuration,
+       .help = "Latency that 99% of the requests stay within",
+       .is_required = is_new},
+      {.name = "--copies",
+       .type = ValueType::kCount,
+       .help = "Copies of each block, in distinct racks: 1 to 5",
+       .default_value = is_new ? std::to_string(admin::kDefaultCopies) : "",
+       .max_count = 5},
+      {.name = "--write-percent",
+       .type = ValueType::kPercent,
+       .help = "Expected share of writes in --iops",
+       .default_value = is_new ? std::to_string(admin::kDefaultWritePercent) : ""},
+      {.name = "--request-size",
+       .type = ValueType::kSize,
+       .help = "Largest usual request, 4KiB to 1MiB; smaller writes cost less, and larger requests need a higher --p99",
+       .default_value = is_new ? "16KiB" : ""}};
 }
 
 }  // namespace

@@ -130,6 +130,11 @@ std::vector<Parameter> make_device_parameters(const std::string& profile_default
        .max_count = 100'000'000},
       {.name = "--bandwidth", .type = ValueType::kByteRate, .help = "Throughput of the disk" + suffix},
       {.name = "--latency", .type = ValueType::kDuration, .help = "Latency of one request on the idle disk" + suffix},
+      {.name = "--write-cost",
+       .type = ValueType::kWriteCost,
+       .help = "Disk requests that are sold per 16 KiB write; auto is the store's bound, and 1 oversells full disks "
+               "[default: as at the disk's last start; auto for a new disk]",
+       .environment_variable = "FEDPOOL_WRITE_COST"},
       // The choices are in the order of FileDeviceOptions::Allocation.
       {.name = "--allocation",
        .type = ValueType::kChoice,

@@ -123,7 +123,7 @@ Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& 
   }
   std::error_code path_error;
   const std::filesystem::path device_path = std::filesystem::canonical(get_device_path(arguments), path_error);
-  const server::ServerOptions options{
+  server::ServerOptions options{
       .name = get_server_name(arguments),
       .rack = arguments.get_text("--rack"),
       .host = arguments.get_text("--host"),
@@ -141,6 +141,8 @@ Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& 
       .open_host_record = std::bind_front(make_host_record_file, std::ref(runtime),
                                           arguments.get_text("--host-record-dir"), device_path),
       .trusts_host_record = arguments.is_enabled("--trust-host-record")};
+  if (arguments.contains("--write-cost"))
+    options.write_cost = market::parse_write_cost(arguments.get_text("--write-cost")).value();
   const bool is_emulated = arguments.is_enabled("--emulate-device");
   return runtime.run(
       serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, address, std::move(termination)));

@@ -12,6 +12,7 @@
 #include "base/server_ref.h"
 #include "cli/output.h"
 #include "membership/server_record.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::cli {
 namespace {
@@ -171,6 +172,11 @@ std::string format_text(const admin::ClusterStatus& status) {
   summary.add_row({"IOPS", fmt::format("{} of {} granted ({})", format_count(fleet.granted_iops()),
                                        format_count(admin::get_usable_iops(fleet)),
                                        format_percentage(fleet.granted_iops(), admin::get_usable_iops(fleet)))});
+  const auto format_sold_fraction = [&](double write_surcharge) {
+    return format_percentage(admin::sum_sold_iops(status, write_surcharge), admin::get_usable_iops(fleet));
+  };
+  summary.add_row({"Sold", fmt::format("{} of the IOPS at the true write cost, {} at a cost of 1",
+                                       format_sold_fraction(shaper::kStoreWriteSurcharge), format_sold_fraction(0))});
   summary.add_row({"Headroom", describe_rack_loss(status)});
   summary.add_row(
       {"Pools", status.pools.empty() ? "none" : admin::format_state_counts(admin::count_pools_by_state(status.pools))});
@@ -241,9 +247,10 @@ std::string format_text(const admin::DrainStatus& status) {
 }
 
 std::string format_text(const proto::PoolTarget& target) {
-  return fmt::format("{}, {} IOPS ({}% writes), p99 {}, {} {}\n", format_size(target.capacity_bytes()),
-                     format_count(target.iops()), target.write_percent(), format_microseconds(target.p99_us()),
-                     target.copies(), target.copies() == 1 ? "copy" : "copies");
+  return fmt::format("{}, {} IOPS ({}% writes{}), p99 {}, {} {}\n", format_size(target.capacity_bytes()),
+                     format_count(target.iops()), target.write_percent(),
+                     target.request_bytes() == 0 ? "" : ", requests of " + format_size(target.request_bytes()),
+                     format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies");
 }
 
 std::string format_text(const proto::PoolStatus& pool) {

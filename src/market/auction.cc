@@ -49,6 +49,11 @@ double get_fraction(const proto::RackSummary& rack, double capacity_bytes, doubl
                   iops / static_cast<double>(rack.advertised_iops() + 1));
 }
 
+double get_fraction(const proto::RackSummary& rack, const proto::Grant& grant) {
+  return get_fraction(rack, static_cast<double>(grant.capacity_bytes()),
+                      get_charged_iops(rack.write_surcharge(), grant));
+}
+
 double get_granted_fraction(const proto::RackSummary& rack) {
   return get_fraction(rack, static_cast<double>(rack.granted_capacity_bytes()),
                       static_cast<double>(rack.granted_iops()));
@@ -79,8 +84,7 @@ std::set<std::string> choose_preferred_racks(const PlacementRequest& request, st
 
   double rack_fraction = 0;
   for (const ShardDemand& shard : request.shards) {
-    rack_fraction += static_cast<double>(shard.replica_count) *
-                     get_fraction(racks.front(), static_cast<double>(shard.grant.capacity_bytes()), shard.grant.iops());
+    rack_fraction += static_cast<double>(shard.replica_count) * get_fraction(racks.front(), shard.grant);
   }
   const size_t rack_count = std::max(
       request.rack_limit, static_cast<size_t>(std::min<double>(kMaxSampleSize, rack_fraction / kMaxRackFraction)));
@@ -200,13 +204,13 @@ uint32_t Auction::choose_shard_count(const proto::PoolTarget& target) const {
   proto::RackSummary fleet;
   double server_count = 0;
   for (const proto::RackSummary& rack : membership_.get_rack_summaries()) {
+    fleet.set_write_surcharge(std::max(fleet.write_surcharge(), rack.write_surcharge()));
     server_count += rack.up_count() + rack.draining_count() + rack.drained_count();
     fleet.set_advertised_capacity_bytes(fleet.advertised_capacity_bytes() + rack.advertised_capacity_bytes());
     fleet.set_advertised_iops(fleet.advertised_iops() + rack.advertised_iops());
   }
   const proto::Grant copy = make_replica_grant({}, 0, target, target.capacity_bytes(), 1);
-  const double server_fraction =
-      server_count * get_fraction(fleet, static_cast<double>(copy.capacity_bytes()), copy.iops());
+  const double server_fraction = server_count * get_fraction(fleet, copy);
   const uint64_t max_count = std::clamp<uint64_t>(target.capacity_bytes() / kMinShardBytes, 1, kMaxShardCount);
   return static_cast<uint32_t>(
       std::clamp(std::ceil(server_fraction / kReplicaFraction), 1.0, static_cast<double>(max_count)));

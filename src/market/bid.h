@@ -12,6 +12,8 @@ namespace fedpool::market {
 
 // The fraction of the advertised capacity that is not sold. It has the two parts below, and the rest is for repairs.
 inline constexpr double kCapacityReserve = 0.02;
+// The fraction of the IOPS that is held back for standby writes, failover reads, repair and metadata.
+inline constexpr double kIopsReserve = 0.05;
 // What stays free for standbys beside the data that they already store.
 inline constexpr double kStandbyReserve = 0.0025;
 // Each replica grant includes this fraction of its capacity for retained blocks.
@@ -29,6 +31,14 @@ std::string_view describe_rejection(Rejection rejection);
 // Check values from a peer or a disk. The functions below require valid arguments.
 Status validate_grant(const proto::Grant& grant);
 bool is_valid_bid(const proto::Bid& bid);
+
+// Returns the IOPS that `grant` takes from a server with `write_surcharge`.
+double get_charged_iops(double write_surcharge, const proto::Grant& grant);
+inline double get_charged_iops(const proto::Bid& bid, const proto::Grant& grant) {
+  return get_charged_iops(bid.write_surcharge(), grant);
+}
+// Returns `grant` with `charged_iops`, which is less than it takes. The reads are reduced first.
+proto::Grant reduce_charged_iops(const proto::Bid& bid, proto::Grant grant, double charged_iops);
 
 void add_grant(proto::Bid& bid, const proto::Grant& grant);
 void remove_grant(proto::Bid& bid, const proto::Grant& grant);
@@ -67,9 +77,14 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
 // Duration::max() if the queue is unstable.
 Duration predict_p99(const proto::Bid& bid, const proto::Grant& grant, uint64_t p99_us);
 
-// Whether the server would meet the p99 of `grant`, and of the grants that it delays.
+// Whether so few requests of `grant` would exceed its p99 that its pool meets 99.99% of its windows.
+bool meets_window_tail(const proto::Bid& bid, const proto::Grant& grant);
+// Whether the server would meet that tail for `grant`, and for the grants that it delays. For a server that oversells,
+// it is enough that 1% of the requests of one unit are late.
 bool meets_latency_targets(const proto::Bid& bid, const proto::Grant& grant);
-// Returns how many more IOPS with the p99 and the write share of `grant` would meet that p99.
+// Returns about the lowest p99 above that of `grant` for meets_latency_targets(), or Duration::max().
+Duration find_admissible_p99(const proto::Bid& bid, proto::Grant grant);
+// Returns how many more charged IOPS with the p99 and the write share of `grant` would meet that p99.
 double get_latency_iops_limit(const proto::Bid& bid, proto::Grant grant);
 
 // Whether a short queue on this server already takes much of the grant's p99.

@@ -20,7 +20,8 @@ proto::BidRequest make_bid_request(const PlacementRequest& request) {
 bool may_admit(const proto::ServerOffer& offer, const proto::Grant& grant) {
   return static_cast<double>(offer.granted_capacity_bytes() + grant.capacity_bytes()) <=
              (1 - kCapacityReserve) * static_cast<double>(offer.advertised_capacity_bytes()) &&
-         static_cast<double>(offer.granted_iops()) + grant.iops() <= static_cast<double>(offer.advertised_iops());
+         static_cast<double>(offer.granted_iops()) + get_charged_iops(offer.write_surcharge(), grant) <=
+             static_cast<double>(offer.advertised_iops());
 }
 
 }  // namespace

@@ -3,8 +3,20 @@
 #include <algorithm>
 
 #include "market/iops_rounding.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::market {
+namespace {
+
+proto::TailClass get_tail_class(const proto::PoolTarget& target) {
+  constexpr double kWindowSeconds = 10;
+  const double request_count = kWindowSeconds * static_cast<double>(target.iops()) /
+                               count_io_units(shaper::get_request_bytes(target.request_bytes()));
+  if (request_count >= 2000) return proto::TAIL_CLASS_LARGE_WINDOW;
+  return request_count >= 1000 ? proto::TAIL_CLASS_MEDIUM_WINDOW : proto::TAIL_CLASS_SMALL_WINDOW;
+}
+
+}  // namespace
 
 proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const proto::PoolTarget& target,
                                 uint64_t capacity_bytes, double traffic_fraction) {
@@ -17,6 +29,8 @@ proto::Grant make_replica_grant(PoolId pool_id, uint32_t shard_index, const prot
   grant.set_iops(round_iops_up(write_iops + (shard_iops - write_iops) / target.copies()));
   grant.set_write_iops(std::min(grant.iops(), round_iops_up(write_iops)));
   grant.set_p99_us(target.p99_us());
+  grant.set_request_bytes(target.request_bytes());
+  grant.set_tail_class(get_tail_class(target));
   return grant;
 }
 

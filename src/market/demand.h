@@ -101,6 +101,8 @@ struct Placement {
   std::vector<Assignment> assignments;
   // Empty if every replica is assigned in full. Otherwise names what is short and what would cure it.
   std::string shortfall;
+  // The new replicas that only a server that oversells admits.
+  size_t late_replica_count = 0;
   // The undersized replicas whose servers have room now. They get no assignment.
   std::vector<Assignment> resizable_replicas;
   // Under way, to end the shortfall.

@@ -89,8 +89,8 @@ class EvictionSearch {
       Server& server = servers_.emplace_back(&bid, Resources{spare_bytes, get_repair_iops(bid)});
       for (const proto::MovableGrant& listing : *listed_bid.movable_grants) {
         if (!is_evictable(listing)) continue;
-        server.victims.push_back(
-            {get_resources(listing.grant()), &listing, &server, earlier_states_.contains(listing.grant().grant_id())});
+        server.victims.push_back({get_resources(bid, listing.grant()), &listing, &server,
+                                  earlier_states_.contains(listing.grant().grant_id())});
       }
     }
   }
@@ -128,12 +128,12 @@ class EvictionSearch {
       if (std::ranges::count(shard.replicas, ref.rack(), &proto::ServerRef::rack) > 0) continue;
       if (shard.leaving_server && shard.leaving_server->server_id() == ref.server_id()) continue;
       if (request_.destination && request_.destination->server_id() != ref.server_id()) continue;
-      Target& target = targets.emplace_back(&server, get_resources(shard.grant));
+      Target& target = targets.emplace_back(&server, get_resources(*server.bid, shard.grant));
       if (priority_ == proto::GRANT_PRIORITY_REPAIR)
         target.required.iops -= std::min(target.required.iops, kShiftedIopsFraction * server.bid->shiftable_iops());
       if (shard.undersized_replica && shard.undersized_replica->server.server_id() == ref.server_id()) {
         target.held_grant = &shard.undersized_replica->grant;
-        target.required = target.required - get_resources(*target.held_grant);
+        target.required = target.required - get_resources(*server.bid, *target.held_grant);
         erase_victim(server, target.held_grant->grant_id());
       }
     }

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "market/iops_rounding.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::market {
 namespace {
@@ -17,8 +18,6 @@ constexpr std::string_view kGrantPrefix = "market/grant/";
 constexpr std::string_view kStampPrefix = "market/stamp/";
 constexpr std::string_view kDrainingKey = "market/draining";
 
-// Held back for standby writes, failover reads, repair and metadata.
-constexpr double kIopsReserve = 0.05;
 constexpr uint64_t kMaxGrantCount = 16384;
 // Stamps of pools without a grant. An award that outlives its pool's stamp leaves a grant that the pool disowns.
 constexpr size_t kRetainedStampCount = 256;
@@ -36,7 +35,9 @@ Rejection check_resize(const proto::Bid& bid, const proto::Grant& held, proto::G
   if (grant.is_standby()) return Rejection::kNone;
   if (held.is_standby() || grant.capacity_bytes() > held.capacity_bytes())
     return check_admission(bid, grant, priority, HeldMetadata::kAll);
-  if (grant.iops() <= held.iops() && grant.p99_us() >= held.p99_us()) return Rejection::kNone;
+  if (get_charged_iops(bid, grant) <= get_charged_iops(bid, held) && grant.p99_us() >= held.p99_us() &&
+      shaper::get_request_bytes(grant.request_bytes()) <= shaper::get_request_bytes(held.request_bytes()))
+    return Rejection::kNone;
   // A server that has lent capacity can still sell IOPS.
   proto::Bid without_capacity = bid;
   without_capacity.clear_granted_bytes();
@@ -60,10 +61,12 @@ HeldMetadata find_held_metadata(const std::map<GrantId, proto::Grant>& grants, c
   return held;
 }
 
-// A server can restart with fewer IOPS than it has granted. Each manager then sees a reduced grant, and repairs it.
-void reduce_iops_to_limit(std::map<GrantId, proto::Grant>& grants, double iops_limit) {
+// A server can restart with fewer IOPS, or a higher write cost, than its grants allow. Each manager then sees a reduced
+// grant, and repairs it.
+void reduce_iops_to_limit(std::map<GrantId, proto::Grant>& grants, const proto::Bid& bid) {
+  const double iops_limit = get_iops_limit(bid);
   double granted_iops = 0;
-  for (const auto& [grant_id, grant] : grants) granted_iops += grant.is_standby() ? 0 : grant.iops();
+  for (const auto& [grant_id, grant] : grants) granted_iops += grant.is_standby() ? 0 : get_charged_iops(bid, grant);
   if (granted_iops <= iops_limit + kIopsTolerance) return;
   FEDPOOL_COVER("market.lowered_iops");
   log_warning(
@@ -72,8 +75,9 @@ void reduce_iops_to_limit(std::map<GrantId, proto::Grant>& grants, double iops_l
   const double factor = iops_limit / granted_iops;
   for (auto& [grant_id, grant] : grants) {
     if (grant.is_standby()) continue;
-    grant.set_iops(round_iops_down(factor * grant.iops()));
+    const double charged_iops = round_iops_down(factor * get_charged_iops(bid, grant));
     grant.set_write_iops(round_iops_down(factor * grant.write_iops()));
+    grant = reduce_charged_iops(bid, std::move(grant), charged_iops);
   }
 }
 
@@ -100,6 +104,7 @@ Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Sha
       kBlockBytes);
   bid_.set_sellable_iops(std::floor(device_iops * (1 - kIopsReserve)));
   bid_.set_device_iops(device_iops);
+  bid_.set_write_surcharge(options.write_surcharge);
   bid_.set_device_latency_us(options.profile.latency / 1us);
   bid_.set_free_grant_count(std::min(kMaxGrantCount, metadata.get_metadata_capacity_bytes() / kMetadataBytesPerGrant));
 }
@@ -131,7 +136,7 @@ Status Ledger::load() {
     if (!grant.ParseFromString(value) || !validate_grant(grant).ok()) return make_corruption_error(key);
     grants_[GrantId{grant.grant_id()}] = grant;
   }
-  if (!FEDPOOL_PLANTED_BUG("market.keep_grants_above_limit")) reduce_iops_to_limit(grants_, get_iops_limit(bid_));
+  if (!FEDPOOL_PLANTED_BUG("market.keep_grants_above_limit")) reduce_iops_to_limit(grants_, bid_);
   std::set<PoolId> pool_ids;
   for (const auto& [grant_id, grant] : grants_) {
     add_grant(bid_, grant);
@@ -338,10 +343,10 @@ void Ledger::prune_stamps(Changes& changes) {
 }
 
 void Ledger::update_share(PoolId pool_id) {
-  shaper::PoolShare share{.p99 = Duration::max()};
+  shaper::PoolShare share{.p99 = Duration::max(), .write_surcharge = bid_.write_surcharge()};
   for (const auto& [grant_id, grant] : grants_) {
     if (PoolId{grant.pool_id()} != pool_id) continue;
-    if (!grant.is_standby()) share.iops += grant.iops();
+    if (!grant.is_standby()) share.iops += get_charged_iops(bid_, grant);
     share.p99 = std::min<Duration>(share.p99, std::chrono::microseconds(grant.p99_us()));
   }
   if (share.p99 == Duration::max()) {

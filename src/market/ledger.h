@@ -19,6 +19,7 @@ struct LedgerOptions {
   Incarnation incarnation{};
   uint64_t capacity_bytes = 0;  // BlockStore::get_capacity_bytes().
   DeviceProfile profile;
+  double write_surcharge = 0;  // See shaper/write_cost.h.
 };
 
 // Every hook is optional.
@@ -56,7 +57,7 @@ class Ledger {
 
   void set_hooks(LedgerHooks hooks) { hooks_ = std::move(hooks); }
   // Reads the durable state. Call once, before any method below. Fails with kDataLoss on a malformed record.
-  // If LedgerOptions::profile has fewer IOPS than the grants, it reduces them all by one factor.
+  // If the grants cost more IOPS than LedgerOptions::profile has, it reduces them all by one factor.
   Status load();
 
   // Admits each grant that fits, and returns once they are durable. Idempotent; a known grant_id is resized, and a

@@ -23,7 +23,8 @@ constexpr double kStaleBidTolerance = 0.03;
 
 bool has_equal_amounts(const proto::Grant& left, const proto::Grant& right) {
   return left.capacity_bytes() == right.capacity_bytes() && left.iops() == right.iops() &&
-         left.write_iops() == right.write_iops() && left.p99_us() == right.p99_us();
+         left.write_iops() == right.write_iops() && left.p99_us() == right.p99_us() &&
+         left.request_bytes() == right.request_bytes();
 }
 
 class Planner {
@@ -172,6 +173,8 @@ class Planner {
   void assign_grant(Bidder& bidder, proto::Grant grant) {
     grant.set_grant_id(to_number(random_.draw_id<GrantId>()));
     if (!grant.is_standby()) bidder.planned_bytes += get_backfill_bytes(grant);
+    if (!grant.is_standby() && request_.purpose == Purpose::kGrowth && !meets_window_tail(bidder.bid, grant))
+      ++plan_.placement.late_replica_count;
     add_grant(bidder.bid, grant);
     take_metadata_space(bidder.bid, compute_metadata_bytes(grant, find_held_metadata(bidder, grant)));
     bidder.is_member = bidder.rack->has_member = true;
@@ -258,6 +261,7 @@ class Planner {
       required.set_capacity_bytes(required.capacity_bytes() -
                                   std::min(required.capacity_bytes(), held.capacity_bytes()));
       required.set_iops(required.iops() - held.iops());
+      required.set_write_iops(required.write_iops() - held.write_iops());
     }
     const auto can_reclaim = [&](const Bidder& bidder) {
       return (bidder.rejection == Rejection::kIops || bidder.rejection == Rejection::kCapacity) &&
@@ -275,10 +279,13 @@ class Planner {
 
   [[nodiscard]] bool should_reduce_iops() const {
     double spare_iops = 0;
-    for (const Bidder& bidder : bidders_) spare_iops += bidder.bid.is_closed() ? 0 : get_repair_iops(bidder.bid);
+    double required_iops = shard_->grant.iops();
+    for (const Bidder& bidder : bidders_) {
+      spare_iops += bidder.bid.is_closed() ? 0 : get_repair_iops(bidder.bid);
+      required_iops = std::max(required_iops, get_charged_iops(bidder.bid, shard_->grant));
+    }
     // A shard that is down to one copy does not wait for evictions.
-    if (spare_iops < shard_->grant.iops() || shard_->replicas.size() == 1)
-      return request_.escalation >= Escalation::kReclaim;
+    if (spare_iops < required_iops || shard_->replicas.size() == 1) return request_.escalation >= Escalation::kReclaim;
     return !waits_for_evictions_;
   }
 
@@ -292,9 +299,7 @@ class Planner {
 
   proto::Grant assign_reduced_replica(Bidder& bidder) {
     FEDPOOL_COVER("market.reduced_iops");
-    proto::Grant grant = shard_->grant;
-    grant.set_iops(get_repair_iops(bidder.bid));
-    grant.set_write_iops(std::min(grant.write_iops(), grant.iops()));
+    const proto::Grant grant = reduce_charged_iops(bidder.bid, shard_->grant, get_repair_iops(bidder.bid));
     assign_grant(bidder, grant);
     return grant;
   }
@@ -363,13 +368,16 @@ class Planner {
   void record_shortage_cause(size_t missing_count) {
     std::map<Rejection, size_t> server_counts;
     bool needs_faster_servers = true;
+    Duration admissible_p99 = Duration::max();
     for (const Bidder& bidder : bidders_) {
       if (!may_hold_replica(bidder)) continue;
       ++server_counts[bidder.rejection];
-      needs_faster_servers &= shard_->grant.iops() > get_iops_limit(bidder.bid);
+      needs_faster_servers &= get_charged_iops(bidder.bid, shard_->grant) > get_iops_limit(bidder.bid);
+      if (bidder.rejection == Rejection::kLatency)
+        admissible_p99 = std::min(admissible_p99, find_admissible_p99(bidder.bid, shard_->grant));
     }
     if (server_counts.empty()) return shortfall_.set_rack_shortage(replicas_.size() + missing_count, replicas_.size());
-    shortfall_.set_rejections(server_counts, needs_faster_servers);
+    shortfall_.set_rejections(server_counts, needs_faster_servers, admissible_p99);
   }
 
   const PlacementRequest& request_;

@@ -31,7 +31,7 @@ void ReclaimPlan::add_reclaim(const proto::Bid& bid, const proto::Grant& require
   const proto::Resources missing = get_missing(bid, required);
   Entry& entry = entries_[bid.server().server_id()];
   entry.required.set_capacity_bytes(entry.required.capacity_bytes() + required.capacity_bytes());
-  entry.required.set_iops(entry.required.iops() + required.iops());
+  entry.required.set_iops(entry.required.iops() + get_charged_iops(bid, required));
   entry.reclaim.server = bid.server();
   proto::ReclaimRequest& request = entry.reclaim.request;
   unsold_iops_ -= get_shifted_iops(bid, missing) - request.shifted_iops();
@@ -42,7 +42,7 @@ void ReclaimPlan::add_reclaim(const proto::Bid& bid, const proto::Grant& require
 void ReclaimPlan::subtract_assigned(const proto::Bid& bid, const proto::Grant& amounts) {
   proto::Resources& required = entries_.at(bid.server().server_id()).required;
   required.set_capacity_bytes(required.capacity_bytes() - amounts.capacity_bytes());
-  required.set_iops(required.iops() - amounts.iops());
+  required.set_iops(required.iops() - get_charged_iops(bid, amounts));
 }
 
 std::vector<Reclaim> ReclaimPlan::list_reclaims() const {
@@ -62,7 +62,7 @@ proto::Resources ReclaimPlan::get_missing(const proto::Bid& bid, const proto::Gr
   if (required_bytes > 0) {
     missing.set_capacity_bytes(std::max(bid.granted_bytes() + required_bytes, limit_bytes) - limit_bytes);
   }
-  missing.set_iops(std::max(0.0, planned.iops() + required.iops() - get_repair_iops(bid)));
+  missing.set_iops(std::max(0.0, planned.iops() + get_charged_iops(bid, required) - get_repair_iops(bid)));
   return missing;
 }
 

@@ -86,8 +86,9 @@ class RepackingSearch {
 
   // Returns for how many new replicas each resource suffices.
   [[nodiscard]] std::pair<double, double> get_replica_counts(const Server& server, const Resources& spare) const {
-    return {std::max(0.0, spare.bytes) / std::max(1.0, static_cast<double>(grant_.capacity_bytes())),
-            std::clamp(spare.iops, 0.0, server.max_iops) / std::max(kIopsResolution, grant_.iops())};
+    return {
+        std::max(0.0, spare.bytes) / std::max(1.0, static_cast<double>(grant_.capacity_bytes())),
+        std::clamp(spare.iops, 0.0, server.max_iops) / std::max(kIopsResolution, get_charged_iops(server.bid, grant_))};
   }
 
   // Unlike the minimum of the two counts, this also rises with a move that only prepares another.
@@ -120,7 +121,7 @@ class RepackingSearch {
 
   bool try_move(const Victim& victim, double required_gain) {
     const proto::Grant& moved = victim.listing->grant();
-    const Resources size = get_resources(moved);
+    const Resources size = get_resources(victim.source->bid, moved);
     // A shard moves one replica at a time.
     if (moving_shards_.contains({moved.pool_id(), moved.shard_index()})) return false;
     double best_gain =
@@ -141,7 +142,7 @@ class RepackingSearch {
   }
 
   void add_move(const Victim& victim, Server& destination) {
-    const Resources size = get_resources(victim.listing->grant());
+    const Resources size = get_resources(destination.bid, victim.listing->grant());
     const bool is_ready = size.is_within(destination.present_spare);
     if (is_ready) destination.present_spare = destination.present_spare - size;
     add_grant(destination.bid, victim.listing->grant());
@@ -153,7 +154,7 @@ class RepackingSearch {
   void remove_victim(const Victim& victim, Eviction::State state) {
     const proto::Grant& moved = victim.listing->grant();
     remove_grant(victim.source->bid, moved);
-    set_spare(*victim.source, victim.source->spare + get_resources(moved));
+    set_spare(*victim.source, victim.source->spare + get_resources(victim.source->bid, moved));
     moving_shards_.emplace(moved.pool_id(), moved.shard_index());
     moves_.push_back({victim.source->bid.server(), GrantId{moved.grant_id()}, state});
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "market/market.pb.h"
+#include "market/bid.h"
 
 namespace fedpool::market {
 
@@ -15,8 +15,9 @@ struct Resources {
   [[nodiscard]] bool is_within(const Resources& limit) const { return bytes <= limit.bytes && iops <= limit.iops; }
 };
 
-inline Resources get_resources(const proto::Grant& grant) {
-  return {static_cast<double>(grant.capacity_bytes()), grant.iops()};
+// A search that moves `grant` assumes that its destination has the same write cost. The ledger there decides.
+inline Resources get_resources(const proto::Bid& bid, const proto::Grant& grant) {
+  return {static_cast<double>(grant.capacity_bytes()), get_charged_iops(bid, grant)};
 }
 
 }  // namespace fedpool::market

@@ -22,7 +22,8 @@ void Shortfall::set_rack_shortage(size_t copy_count, size_t rack_count) {
       copy_count, rack_count);
 }
 
-void Shortfall::set_rejections(const std::map<Rejection, size_t>& server_counts, bool needs_faster_servers) {
+void Shortfall::set_rejections(const std::map<Rejection, size_t>& server_counts, bool needs_faster_servers,
+                               Duration admissible_p99) {
   std::vector<std::string> causes;
   std::string remedy =
       needs_faster_servers ? "one replica needs more IOPS than any of them has, so add faster servers" : "add servers";
@@ -31,6 +32,8 @@ void Shortfall::set_rejections(const std::map<Rejection, size_t>& server_counts,
     if (rejection == Rejection::kCapacity) remedy += " or lower --capacity";
     if (rejection == Rejection::kIops) remedy += " or lower --iops";
     if (rejection == Rejection::kLatency) remedy += " or raise --p99";
+    if (rejection == Rejection::kLatency && admissible_p99 != Duration::max())
+      remedy += " to at least " + format_duration(admissible_p99);
   }
   cause_ = fmt::format("of the servers asked in permitted racks, {}; {}", fmt::join(causes, " and "), remedy);
 }

@@ -15,7 +15,9 @@ class Shortfall {
   [[nodiscard]] bool has_cause() const { return !cause_.empty(); }
   void set_rack_shortage(size_t copy_count, size_t rack_count);
   // `server_counts` has the servers in permitted racks, by the reason for which they cannot admit the replica.
-  void set_rejections(const std::map<Rejection, size_t>& server_counts, bool needs_faster_servers);
+  // `admissible_p99` is the lowest with which one of them would, or Duration::max().
+  void set_rejections(const std::map<Rejection, size_t>& server_counts, bool needs_faster_servers,
+                      Duration admissible_p99);
 
   // Returns Placement::shortfall. `requested_count` includes the replicas that fit.
   [[nodiscard]] std::string format_message(size_t requested_count) const;

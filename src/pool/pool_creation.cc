@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/names.h"
+#include "base/quantity.h"
 #include "base/stop_point.h"
 #include "consensus/leader_client.h"
 #include "membership/rack_sampling.h"
@@ -88,16 +89,14 @@ ReplicatedState make_initial_state(const ServerContext& server, const proto::Cre
 }
 
 // In a dry run, the assignments are incomplete if other replicas would have to move first.
-Task<Result<std::vector<market::Assignment>>> plan_assignments(const ServerContext& server,
-                                                               const proto::CreatePoolRequest& request,
-                                                               const std::vector<Demand>& demands) {
+Task<Result<market::Placement>> plan_assignments(const ServerContext& server, const proto::CreatePoolRequest& request,
+                                                 const std::vector<Demand>& demands) {
   market::PlacementRequest placement_request{.members = {server.get_local_server()},
                                              .is_dry_run = request.is_dry_run()};
   for (const Demand& demand : demands) placement_request.shards.push_back(demand.shard);
   market::Placement placement =
       co_await server.auction.plan_new_pool(std::move(placement_request), kCreationTimeout * 3 / 4);
-  if (placement.shortfall.empty() || (request.is_dry_run() && !placement.evictions.empty()))
-    co_return std::move(placement.assignments);
+  if (placement.shortfall.empty() || (request.is_dry_run() && !placement.evictions.empty())) co_return placement;
   if (placement.evictions.empty()) co_return make_shortfall_error(request.name(), placement.shortfall);
   co_return absl::ResourceExhaustedError(
       fmt::format("pool {} fits only after {} replicas of other pools have moved; the moves have started, so create it "
@@ -143,21 +142,26 @@ ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, pr
   const std::vector<Demand> demands = reconcile_shards(state, observations, shard_indices).demands;
   // A server that gossip has not yet told of the whole fleet must not refuse the pool.
   const bool knows_fleet = 100 * count_up_servers(server) >= kMinKnownServerPercent * start.up_count();
-  const Result<std::vector<market::Assignment>> assignments = co_await plan_assignments(server, request, demands);
-  if (!assignments.ok() && !knows_fleet) co_return absl::UnavailableError(assignments.status().message());
-  FEDPOOL_CO_RETURN_IF_ERROR(assignments.status());
+  const Result<market::Placement> placement = co_await plan_assignments(server, request, demands);
+  if (!placement.ok() && !knows_fleet) co_return absl::UnavailableError(placement.status().message());
+  FEDPOOL_CO_RETURN_IF_ERROR(placement.status());
 
   proto::StartPoolRequest::Response response;
   response.mutable_response()->set_shard_count(state.get_shards().size());
+  if (placement->late_replica_count > 0) {
+    response.mutable_response()->set_warning(fmt::format(
+        "the pool may miss its p99 in some 10 s windows: only a --write-cost of 1 admits {} of its replicas",
+        format_count(placement->late_replica_count)));
+  }
   if (request.is_dry_run()) co_return response;
 
   check_stop_point("creation_planned");
-  proto::PoolCommand intents = make_intent_command(state, demands, *assignments);
+  proto::PoolCommand intents = make_intent_command(state, demands, placement->assignments);
   intents.set_base_revision(state.get_snapshot().revision());
   FEDPOOL_CO_RETURN_IF_ERROR(state.apply_command(intents));
   std::vector<proto::ServerRef> voters = {server.get_local_server()};
   std::set<ServerId> voter_ids = {get_server_id(voters.front())};
-  for (const market::Assignment& assignment : *assignments) {
+  for (const market::Assignment& assignment : placement->assignments) {
     if (voter_ids.insert(get_server_id(assignment.server)).second) voters.push_back(assignment.server);
   }
   const consensus::GroupId group_id = get_group_id(state.get_pool_id());
@@ -171,7 +175,7 @@ ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, pr
     co_return co_await start_pool(server, start, attempt_count + 1);
   }
   FEDPOOL_CO_RETURN_IF_ERROR(result.status());
-  *response.mutable_response() = *std::move(result);
+  response.mutable_response()->MergeFrom(*result);
   co_return response;
 }
 

@@ -51,6 +51,7 @@ Description describe_request(const proto::SetPoolTargetRequest& request) {
   if (request.has_p99_us()) fields += fmt::format(" p99_us={}", request.p99_us());
   if (request.has_copies()) fields += fmt::format(" copies={}", request.copies());
   if (request.has_write_percent()) fields += fmt::format(" write_percent={}", request.write_percent());
+  if (request.has_request_bytes()) fields += fmt::format(" request_bytes={}", request.request_bytes());
   return fields.empty() ? Description() : "pool set" + fields;
 }
 

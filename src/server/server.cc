@@ -91,6 +91,11 @@ class StorageServer final : public Server {
                           options_.device_path, options_.advertised_address, options_.host_id, incarnation_,
                           options_.open_host_record ? options_.open_host_record(store_->get_server_id()) : nullptr});
     co_await detector_->start();
+    // A first start may have ended before this, so a disk is new until its server has run the control plane.
+    const bool is_new_disk = store_->list_metadata("membership/").empty() && store_->list_metadata("market/").empty();
+    const Result<double> write_surcharge =
+        co_await market::resolve_write_surcharge(*store_, options_.write_cost, is_new_disk);
+    FEDPOOL_CO_RETURN_IF_ERROR(write_surcharge.status());
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
@@ -99,7 +104,7 @@ class StorageServer final : public Server {
     ref_.set_reboot_time_s(std::chrono::ceil<std::chrono::seconds>(options_.reboot_time).count());
     ref_.set_host_record_id(detector_->get_host_record_id());
     // There is no suspension point from here on, so no peer sees a server with only some of its methods.
-    FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane());
+    FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane(*write_surcharge));
     co_return start_control_plane();
   }
 
@@ -150,7 +155,7 @@ class StorageServer final : public Server {
   }
 
  private:
-  Status start_data_plane() {
+  Status start_data_plane(double write_surcharge) {
     auto endpoint = options_.factories.create_endpoint(runtime_, {.secret = options_.secret,
                                                                   .listen_address = options_.listen_address,
                                                                   .advertised_address = options_.advertised_address,
@@ -173,7 +178,8 @@ class StorageServer final : public Server {
                     market::LedgerOptions{.server = ref_,
                                           .incarnation = incarnation_,
                                           .capacity_bytes = store_->get_capacity_bytes(),
-                                          .profile = options_.profile});
+                                          .profile = options_.profile,
+                                          .write_surcharge = write_surcharge});
     return absl::OkStatus();
   }
 
@@ -290,6 +296,7 @@ class StorageServer final : public Server {
     offer.set_advertised_iops(static_cast<uint64_t>(bid.device_iops()));
     offer.set_granted_capacity_bytes(bid.granted_bytes());
     offer.set_granted_iops(static_cast<uint64_t>(std::ceil(bid.granted_iops())));
+    offer.set_write_surcharge(bid.write_surcharge());
     offer.set_latency_us(bid.device_latency_us());
     if (reviewed_keys_.size() > 1) {
       for (const rpc::SecretKey& key : reviewed_keys_) offer.add_secret_fingerprints(key.get_fingerprint());

@@ -7,6 +7,7 @@
 
 #include "consensus/group_host.h"
 #include "market/ledger.h"
+#include "market/write_cost_setting.h"
 #include "membership/membership.h"
 #include "pool/pool.pb.h"
 #include "replication/replica_host.h"
@@ -48,6 +49,9 @@ struct ServerOptions {
   // Off by default, because the restore of a whole host can then lose acknowledged writes. Turn it on for hosts that
   // are never restored from an image. See journal/host-record.md.
   bool trusts_host_record = false;
+  // See market::resolve_write_surcharge(). A factor of 1 sells up to 2.3 times the writes, which disks deliver only
+  // while they are half empty; choose it for a fleet that stays so. See journal/sold-write-cost.md.
+  std::optional<market::WriteCostSetting> write_cost;
   // Called at most once, from the event loop, after a device write or sync has failed or if another server has the
   // name. The caller must then destroy the server, and may do so inside the callback.
   std::function<void(const Status&)> handle_fatal_error;

@@ -8,6 +8,7 @@
 
 #include "base/token_bucket.h"
 #include "runtime/condition.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::shaper {
 namespace {
@@ -56,8 +57,8 @@ constexpr size_t kMaxQueuedRequests = 4096;
 constexpr uint64_t kMaxQueuedBytes = 64 * kMiB;
 constexpr Duration kDefaultP99 = 100ms;
 
-TokenBucket make_grant_bucket(double iops) {
-  return {iops, iops > 0 ? kGrantBurstUnits + iops * kGrantBurstSeconds : 0};
+TokenBucket make_grant_bucket(double iops, double write_surcharge = 0) {
+  return {iops, iops > 0 ? kGrantBurstUnits * (1 + write_surcharge) + iops * kGrantBurstSeconds : 0};
 }
 
 Duration get_lead_time(Tier tier) { return tier == kBestEffort ? Duration::zero() : kBackgroundLeadTime; }
@@ -78,6 +79,11 @@ struct Pool {
 
 // Half of the target is left for the device and the network.
 Duration get_deadline_tag(const Pool& pool, TimePoint now) { return now.time_since_epoch() + pool.share.p99 / 2; }
+
+// Returns what each unit of a request takes from the pool's grant. `write_bytes` is 0 for a read.
+double get_unit_cost(const Pool& pool, uint64_t write_bytes) {
+  return write_bytes == 0 ? 1 : get_write_cost(pool.share.write_surcharge, write_bytes);
+}
 
 struct QueuedRequest;
 
@@ -119,12 +125,12 @@ class DeadlineShaper final : public Shaper {
     const std::shared_ptr<Pool> pool = get_pool(request.pool_id);
     const Duration service_time = profile_.get_service_time(request.byte_count);
     const double units = count_io_units(request.byte_count);
-    const Tier tier = classify_request(*pool, request.io_class, units, now);
+    const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
+    const Tier tier = classify_request(*pool, request.io_class, units * get_unit_cost(*pool, write_bytes), now);
     const auto count_delivery = [&] {
       pool->counters.delivered_units[static_cast<size_t>(request.io_class)] += units;
       delivered_units_[static_cast<size_t>(request.io_class)] += units;
     };
-    const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
     if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
       co_await join_write_batch(now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
@@ -197,7 +203,7 @@ class DeadlineShaper final : public Shaper {
     }
     send_pacer_.set_lowest_p99(lowest_p99_);
     receive_pacer_.set_lowest_p99(lowest_p99_);
-    pool->grant_bucket = make_grant_bucket(share.iops);
+    pool->grant_bucket = make_grant_bucket(share.iops, share.write_surcharge);
     spare_bucket_ = make_grant_bucket(std::max(0.0, profile_.iops - granted_iops_));
   }
 
@@ -228,7 +234,7 @@ class DeadlineShaper final : public Shaper {
     if (io_class == IoClass::kScrub) return kBestEffort;
     if (io_class == IoClass::kAboveBudget) {
       // A tenant's whole queue depth may be above its budget, so such requests get the grant that would go unused.
-      if (pool.grant_bucket.get_balance(now) < kGrantBurstUnits) return kBestEffort;
+      if (pool.grant_bucket.get_balance(now) < kGrantBurstUnits * (1 + pool.share.write_surcharge)) return kBestEffort;
     }
     return pool.grant_bucket.try_consume(units, now) || spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
   }
@@ -309,7 +315,9 @@ class DeadlineShaper final : public Shaper {
       Pool* pool = request.granted_pool;
       if (pool == nullptr || now - request.arrival_time < kOverdueTime ||
           (tier == kBestEffort && !pool->grant_bucket.is_full(now)) ||
-          !pool->grant_bucket.try_consume(to_seconds(request.service_time) * profile_.iops, now, kGrantBurstUnits)) {
+          !pool->grant_bucket.try_consume(
+              to_seconds(request.service_time) * profile_.iops * get_unit_cost(*pool, request.write_bytes), now,
+              kGrantBurstUnits)) {
         return;
       }
       request.unlink();

@@ -34,6 +34,7 @@ struct IoRequest {
 struct PoolShare {
   double iops = 0;  // 0 if the pool has only standbys here.
   Duration p99{};
+  double write_surcharge = 0;  // Included in `iops`. See shaper/write_cost.h.
 };
 
 // Counters since the pool got its share.

@@ -23,6 +23,8 @@ class Cli:
         self.command_prefix: list[str] = []
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("FEDPOOL_")}
         self.environment["FEDPOOL_CONFIG"] = os.devnull
+        # The sizes in most tests assume this cost. Delete the entry for the default of the product.
+        self.environment["FEDPOOL_WRITE_COST"] = "1"
         self.environment["FEDPOOL_HOST_RECORD_DIR"] = get_host_record_directory()
         self.environment["XDG_CACHE_HOME"] = self.environment["FEDPOOL_HOST_RECORD_DIR"]
         if join:

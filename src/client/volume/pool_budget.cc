@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "shaper/write_cost.h"
+
 namespace fedpool::client {
 namespace {
 
@@ -18,13 +20,18 @@ constexpr double kWindowGrowthPerUnit = 0.1;
 }  // namespace
 
 void PoolBudget::set_target(const proto::PoolTarget& target) {
-  copies_ = target.copies();
-  const double write_fraction = target.write_percent() / 100.0;
-  units_per_second_ = std::max(1.0, target.iops() * (1 - write_fraction + write_fraction * copies_));
+  target_ = target;
+  set_write_surcharge(write_surcharge_);
 }
 
-Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write) {
-  const double cost = is_write ? io_units * copies_ : io_units;
+void PoolBudget::set_write_surcharge(double write_surcharge) {
+  if (shaper::is_valid_surcharge(write_surcharge)) write_surcharge_ = write_surcharge;
+  units_per_second_ = std::max(1.0, shaper::compute_target_iops(target_, write_surcharge_));
+}
+
+Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write, uint64_t request_bytes) {
+  const double cost =
+      is_write ? io_units * target_.copies() * shaper::get_write_cost(write_surcharge_, request_bytes) : io_units;
   IntrusiveList<WaitingRequest>& queue = is_write ? waiting_writes_ : waiting_reads_;
   const IntrusiveList<WaitingRequest>& other_queue = is_write ? waiting_reads_ : waiting_writes_;
   if (queue.empty() && other_queue.empty()) {

@@ -38,9 +38,11 @@ class PoolBudget {
       : scheduler_(scheduler), balance_(std::move(balance)), above_budget_finished_(scheduler) {}
 
   void set_target(const proto::PoolTarget& target);
+  // Of the pool's servers; see shaper/write_cost.h.
+  void set_write_surcharge(double write_surcharge);
   // Admits reads in FIFO order, and writes too. While both wait, they get equal units. A write costs `io_units` for
-  // each copy.
-  Task<Ticket> admit_request(double io_units, bool is_write);
+  // each copy, times the write cost of `request_bytes`.
+  Task<Ticket> admit_request(double io_units, bool is_write, uint64_t request_bytes = kIoUnitBytes);
   // Returns the tokens of a request that was not sent.
   void refund_ticket(Ticket ticket);
   // Whether the tenant has been above its promised rate at any time since `time`. The latency target does not apply
@@ -65,7 +67,8 @@ class PoolBudget {
 
   Scheduler& scheduler_;
   double units_per_second_ = 0;
-  double copies_ = 1;
+  proto::PoolTarget target_;
+  double write_surcharge_ = 0;
   std::shared_ptr<BudgetBalance> balance_;
   TimePoint exceeded_time_ = TimePoint::min();
   size_t above_budget_units_ = 0;

@@ -240,7 +240,10 @@ Task<TrafficReporter::Receipt> PoolSession::send_report(proto::ReportTrafficRequ
     }
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
-    if (manager_address_ == address) co_return *response;
+    if (manager_address_ == address) {
+      if (response->has_write_surcharge()) budget_.set_write_surcharge(response->write_surcharge());
+      co_return *response;
+    }
     if (!manager_address_.empty()) relay_address_ = address;
   }
   co_return co_await send_through_relay(std::move(report));
@@ -256,7 +259,9 @@ Task<TrafficReporter::Receipt> PoolSession::send_through_relay(proto::ReportTraf
     const auto response = co_await endpoint.call(
         address, report, endpoint.get_round_trip().extend_delay(kReportTimeout, 2 * rpc::kTimeoutRoundTripCount));
     relay_address_ = response.ok() ? address : "";
-    if (response.ok()) co_return *response;
+    if (!response.ok()) continue;
+    if (response->has_write_surcharge()) budget_.set_write_surcharge(response->write_surcharge());
+    co_return *response;
   }
   co_return std::nullopt;
 }

@@ -118,7 +118,7 @@ Task<Status> StripedVolume::run_requests(size_t count, const RequestOrigin* writ
         FEDPOOL_CO_RETURN_IF_ERROR(co_await call_session(cost.shard_index, deadline, wait));
         timeout = deadline - runtime.get_time();
       }
-      PoolBudget::Ticket ticket = co_await budget.admit_request(cost.io_units, is_write);
+      PoolBudget::Ticket ticket = co_await budget.admit_request(cost.io_units, is_write, cost.request_bytes);
       std::unique_ptr<BulkWindow::Permit> permit;
       const bool is_paced = is_large || ticket.is_above_budget;
       if (is_paced && !is_write) {
@@ -173,7 +173,7 @@ Task<Status> StripedVolume::run_pieces(uint64_t offset, uint64_t length, const R
       divide_rounding_up(offset + length, piece_bytes) - first_piece, writer, length > kMaxUnpacedBytes,
       [=](size_t index) {
         const Piece piece = get_piece(index);
-        return ShardCost{piece.target.shard_index, count_io_units(length) * piece.length / length};
+        return ShardCost{piece.target.shard_index, count_io_units(length) * piece.length / length, length};
       },
       [=](size_t index, RequestOptions options) { return operation(get_piece(index), options); });
 }

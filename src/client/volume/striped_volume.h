@@ -59,6 +59,7 @@ class StripedVolume final : public Volume, public MapHolder {
   struct ShardCost {
     uint32_t shard_index;
     double io_units;
+    uint64_t request_bytes = kBlockBytes;
   };
 
   // Awaits `operation(Piece, RequestOptions)` for each piece of the range, and returns the first failure. `writer` is

@@ -9,6 +9,7 @@
 #include "consensus/voter_maintainer.h"
 #include "replication/epoch_record.h"
 #include "runtime/parallel.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::pool {
 namespace {
@@ -91,6 +92,8 @@ void MemberAgent::check_device(double used_fraction) {
   if (std::exchange(context_.lacks_granted_space, lacks_granted_space) != lacks_granted_space) schedule_reports();
   const bool is_removed = context_.server.membership.is_removed(get_server_id(context_.server.get_local_server()));
   if (is_removed && !context_.ledger.is_draining() && deferred_drains_.is_empty()) defer_drain(true);
+  // The grants of any other server include the overhead.
+  if (!shaper::is_overselling(context_.ledger.get_totals().write_surcharge())) return;
   const TimePoint now = context_.server.runtime.get_time();
   overhead_.add_sample({now, context_.shaper.get_device_counters().io_units, context_.shaper.get_delivered_units()},
                        used_fraction);
@@ -270,7 +273,9 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
   const TimePoint now = context_.server.runtime.get_time();
   uint64_t backfill_bytes = 0;
   double shiftable_iops = 0;
+  double nominal_iops = 0;
   for (const auto& [grant_id, grant] : context_.ledger.get_grants()) {
+    if (!grant.is_standby()) nominal_iops += grant.iops();
     const auto status = grant.is_standby() ? std::nullopt : context_.replica_host.get_status(grant_id);
     if (!status) continue;
     if (status->is_current) {
@@ -291,6 +296,8 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
     provisional.set_capacity_bytes(provisional.capacity_bytes() + pool.get_provisional().capacity_bytes());
     provisional.set_iops(provisional.iops() + pool.get_provisional().iops());
   }
+  // Managers do not know the write cost, so this estimates it with the mean of the grants.
+  if (nominal_iops > 0) provisional.set_iops(provisional.iops() * (bid.granted_iops() / nominal_iops));
 }
 
 void MemberAgent::reclaim_resources(const proto::ReclaimRequest& reclaim) {

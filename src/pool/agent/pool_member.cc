@@ -67,7 +67,8 @@ proto::MemberReport AgentContext::make_empty_report() {
   report.set_is_stopping(is_stopping);
   report.set_free_metadata_bytes(layout_store.get_free_bytes());
   report.set_unsold_bytes(market::get_unsold_bytes(ledger.get_bid()));
-  report.set_device_iops(ledger.get_bid().device_iops());
+  report.set_device_iops(ledger.get_totals().device_iops());
+  report.set_write_surcharge(ledger.get_totals().write_surcharge());
   report.set_lacks_granted_space(lacks_granted_space);
   *report.mutable_disk_evidence() = server.disk_evidence;
   report.set_is_slow(shaper.get_device_health().is_slow);

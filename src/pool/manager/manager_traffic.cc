@@ -248,6 +248,11 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
   proto::ReportTrafficRequest::Response response;
   response.set_unrecorded_us(std::clamp<int64_t>(unrecorded_time / 1us, 0, kMaxReportAgeUs));
   response.set_term(context_.log.get_stamp().term());
+  for (const auto& [server_id, member] : context_.observations.members) {
+    if (member.write_surcharge &&
+        (!response.has_write_surcharge() || member.write_surcharge < response.write_surcharge()))
+      response.set_write_surcharge(*member.write_surcharge);
+  }
   return response;
 }
 

@@ -145,6 +145,7 @@ void MemberSession::apply_report(const proto::MemberReport& report) {
   if (report.has_free_metadata_bytes()) view_.free_metadata_bytes = report.free_metadata_bytes();
   view_.unsold_bytes = report.unsold_bytes();
   view_.device_iops = report.device_iops();
+  view_.write_surcharge = report.write_surcharge();
   view_.lacks_granted_space = report.lacks_granted_space();
   view_.disk_evidence = report.disk_evidence();
   apply_grant_reports(report);

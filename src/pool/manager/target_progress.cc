@@ -53,7 +53,7 @@ std::optional<proto::ShardPlan> plan_growth_in_place(const ReplicatedState& stat
   const proto::PoolTarget& previous = state.get_header().previous_target();
   const proto::PoolTarget& target = state.get_target();
   if (target.iops() > previous.iops() || target.write_percent() > previous.write_percent() ||
-      target.copies() != previous.copies()) {
+      target.copies() != previous.copies() || target.request_bytes() != previous.request_bytes()) {
     return std::nullopt;
   }
   const auto is_unplaced = [&](const proto::ShardRecord& shard) {

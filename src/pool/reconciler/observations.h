@@ -42,6 +42,7 @@ struct MemberView {
   bool is_in_maintenance = false;
   uint64_t free_metadata_bytes = UINT64_MAX;       // See MemberReport.
   uint64_t unsold_bytes = 0;                       // See MemberReport.
+  std::optional<double> write_surcharge;           // See MemberReport.
   std::optional<double> device_iops;               // See MemberReport.
   TimePoint gossip_alive_time = TimePoint::min();  // When gossip last called the server alive although it was silent.
   std::map<GrantId, Backoff> rejections;

@@ -13,6 +13,7 @@
 #include "pool/state/validation.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/volume_layout.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::pool {
 namespace {
@@ -191,6 +192,7 @@ proto::PoolTarget merge_target(proto::PoolTarget target, const proto::SetPoolTar
   if (request.has_p99_us()) target.set_p99_us(request.p99_us());
   if (request.has_copies()) target.set_copies(request.copies());
   if (request.has_write_percent()) target.set_write_percent(request.write_percent());
+  if (request.has_request_bytes()) target.set_request_bytes(shaper::encode_request_bytes(request.request_bytes()));
   return target;
 }
 
@@ -204,9 +206,10 @@ Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, con
   }
   proto::PoolCommand command =
       make_header_command(state, "target_changed",
-                          fmt::format("the target is {}, {} IOPS, p99 {}, {} copies, {}% writes",
+                          fmt::format("the target is {}, {} IOPS, p99 {}, {} copies, {}% writes, requests of {}",
                                       format_size(target.capacity_bytes()), format_count(target.iops()),
-                                      format_duration(target.p99_us() * 1us), target.copies(), target.write_percent()));
+                                      format_duration(target.p99_us() * 1us), target.copies(), target.write_percent(),
+                                      format_size(shaper::get_request_bytes(target.request_bytes()))));
   proto::PoolHeader& header = *command.mutable_header();
   if (!header.has_previous_target()) *header.mutable_previous_target() = header.target();
   *header.mutable_target() = target;

@@ -2,6 +2,7 @@
 
 // The partial order of grants by their amounts. A lower p99 is a higher amount.
 
+#include "base/units.h"
 #include "market/market.pb.h"
 
 namespace fedpool::pool {
@@ -11,6 +12,7 @@ struct GrantAmounts {
   double iops = 0;
   double write_iops = 0;
   uint64_t p99_us = 0;
+  uint64_t request_bytes = kIoUnitBytes;
 
   bool operator==(const GrantAmounts&) const = default;
 };

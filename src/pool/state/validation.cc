@@ -4,6 +4,7 @@
 
 #include "base/quantity.h"
 #include "replication/quorum.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::pool {
 namespace {
@@ -27,6 +28,8 @@ Status validate_target(const proto::PoolTarget& target) {
   FEDPOOL_RETURN_IF_ERROR(check_range("--iops", target.iops(), 1, kMaxIops, format_count));
   FEDPOOL_RETURN_IF_ERROR(check_range("--p99", target.p99_us(), 1, kMaxP99Us, format_microseconds));
   FEDPOOL_RETURN_IF_ERROR(check_range("--copies", target.copies(), 1, replication::kMaxCopies, format_count));
+  FEDPOOL_RETURN_IF_ERROR(
+      check_range("--request-size", shaper::get_request_bytes(target.request_bytes()), kBlockBytes, kMiB, format_size));
   return check_range("--write-percent", target.write_percent(), 0, 100, format_count);
 }
 

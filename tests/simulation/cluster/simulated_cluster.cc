@@ -7,6 +7,7 @@
 #include "directory/cluster_record.h"
 #include "replication/config_transitions.h"
 #include "runtime/parallel.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -30,6 +31,7 @@ proto::PoolTarget PoolOptions::to_target() const {
   target.set_p99_us(p99 / 1us);
   target.set_copies(copy_count);
   target.set_write_percent(write_percent);
+  target.set_request_bytes(shaper::encode_request_bytes(request_bytes));
   return target;
 }
 
@@ -98,7 +100,8 @@ SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
                                 .listen_address = make_server_address(server_index),
                                 .join_addresses = join_addresses_,
                                 .secret = secret_,
-                                .host_id = static_cast<uint32_t>(kFirstHostId + server_index)};
+                                .host_id = static_cast<uint32_t>(kFirstHostId + server_index),
+                                .write_cost = options_.write_cost};
   ServerHardware hardware = options_.hardware;
   if (options_.configure_server) options_.configure_server(server_index, options, hardware);
   SimulatedServer& server = servers_.emplace_back(simulation_, std::move(options), hardware);

@@ -16,6 +16,8 @@ struct ClusterOptions {
   size_t gateway_count = 1;
   size_t concurrent_init_count = 1;
   ServerHardware hardware;
+  // The sizes in most tests assume a cost of 1. nullopt is the default of the product.
+  std::optional<market::WriteCostSetting> write_cost = market::WriteCostSetting{1};
   // Optional. Adjusts each server before it is created.
   std::function<void(size_t server_index, server::ServerOptions&, ServerHardware&)> configure_server;
 };
@@ -29,6 +31,7 @@ struct PoolOptions {
   uint32_t write_percent = 50;
   // The size of the volume kDefaultVolumeName. By default the whole capacity; 0 creates no volume.
   std::optional<uint64_t> volume_bytes;
+  uint64_t request_bytes = kIoUnitBytes;
 
   [[nodiscard]] proto::PoolTarget to_target() const;
 };

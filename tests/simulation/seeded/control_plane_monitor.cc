@@ -18,7 +18,7 @@ void check_ledger(SimulatedServer& server, const proto::Bid& first_bid) {
     if (grant.is_standby()) continue;
     granted_bytes += grant.capacity_bytes();
     if (!grant.may_borrow_capacity()) sold_bytes += grant.capacity_bytes();
-    granted_iops += grant.iops();
+    granted_iops += market::get_charged_iops(first_bid, grant);
   }
   const uint64_t limit_bytes =
       std::min(market::get_capacity_limit(first_bid, true), server.get_instance()->get_store().get_capacity_bytes());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/log.h"
+#include "shaper/write_cost.h"
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/random_choices.h"
 
@@ -55,6 +56,7 @@ void lower_resources(RunContext& context, SimulatedServer& server) {
   options.profile.iops = original.iops / draw_value(context.random, {1, 2, 20, 50});
   options.profile.bandwidth_bytes_per_second = original.bandwidth_bytes_per_second / draw_value(context.random, {1, 2});
   if (context.random.draw_bool(0.3)) options.memory_limit_bytes = draw_value(context.random, {1, 16}) * kKiB;
+  if (context.random.draw_bool(0.3)) options.write_cost = market::WriteCostSetting{shaper::kMaxWriteCost};
   log_info("{} declares iops={} memory_limit_bytes={}", server.get_name(), options.profile.iops,
            options.memory_limit_bytes);
   restart_server(server);
@@ -67,6 +69,8 @@ void restore_declaration(RunContext& context, SimulatedServer& server) {
   move_to_rack(context, server, entry.mapped().rack);
   server.get_options().name = entry.mapped().name;
   server.get_options().profile = entry.mapped().profile;
+  // Without a setting, the disk would keep the raised cost.
+  server.get_options().write_cost = entry.mapped().write_cost.value_or(market::WriteCostSetting());
   server.get_options().memory_limit_bytes = entry.mapped().memory_limit_bytes;
   restart_server(server);
 }

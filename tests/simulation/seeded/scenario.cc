@@ -344,6 +344,7 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   scenario.is_large_fleet = random.draw_bool(0.15);
   scenario.has_front_ends = seed % 7 >= 5;
   scenario.trusts_host_records = random.draw_bool(0.3);
+  if (seed % 2 == 1) scenario.cluster.write_cost.reset();
   apply_focus(scenario, focus, random);
   scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
                                        bytes_per_second = scenario.device_bytes_per_second,
@@ -365,6 +366,7 @@ std::string describe_scenario(const Scenario& scenario) {
                                  scenario.cluster.rack_count, scenario.cluster.servers_per_rack,
                                  scenario.cluster.gateway_count, kOverlapNames.at(to_number(scenario.overlap)));
   for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
+  if (!scenario.cluster.write_cost) text += " true_write_cost";
   if (scenario.has_front_ends) text += " front_ends";
   if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;

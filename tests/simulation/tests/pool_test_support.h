@@ -93,6 +93,7 @@ inline Status set_target(LoadedCluster& cluster, const PoolOptions& options) {
   change.set_p99_us(target.p99_us());
   change.set_copies(target.copies());
   change.set_write_percent(target.write_percent());
+  change.set_request_bytes(options.request_bytes);
   return cluster.run_task(cluster.get_admin().set_pool_target(options.name, change)).status();
 }
 

@@ -128,7 +128,10 @@ def print_results(results: list[LoadResult]) -> None:
 
 def run_demo(binary: Path) -> bool:
     print_heading(f"Starting {SERVER_COUNT} servers with five generations of emulated disks in {RACK_COUNT} racks")
-    with run_local_cluster(binary, SERVER_COUNT, RACK_COUNT) as cluster, ExitStack() as cleanup:
+    with (
+        run_local_cluster(binary, SERVER_COUNT, RACK_COUNT, has_default_write_cost=True) as cluster,
+        ExitStack() as cleanup,
+    ):
         print(f"Disks and logs: {cluster.directory}")
         print(f"Dashboard: {cluster.get_dashboard_url()}")
         print_heading("Creating pools; each bids for its own servers")

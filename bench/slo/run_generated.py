@@ -28,6 +28,8 @@ class Outcome:
     window_count: int
     max_latency_ms: float = 0
     repair_over_bound: float | None = None  # Of a rack failure whose repair has ended.
+    sold_fraction: float = 0  # At the default write cost.
+    nominal_sold_fraction: float = 0
     error: str = ""
 
 
@@ -49,7 +51,7 @@ def compute_used_fraction(scenario: JsonObject) -> float:
 def run_seed(arguments: argparse.Namespace, seed: int) -> Outcome:
     """A run that aborts, for example because a pool is refused, misses all its windows."""
     traits = draw_traits(seed) if arguments.traits is None else arguments.traits
-    scenario = generate_scenario(seed, traits)
+    scenario = generate_scenario(seed, traits, arguments.nominal)
     path = arguments.output_directory / f"{seed}.json"
     path.write_text(json.dumps(scenario))
     process = subprocess.run([arguments.benchmark, path, f"--seed={seed}"], text=True, capture_output=True, check=False)
@@ -63,7 +65,10 @@ def run_seed(arguments: argparse.Namespace, seed: int) -> Outcome:
     missed_count, window_count = map(int, fields["missed"].split("/"))
     ratio = float(fields["repair_over_bound"]) if "rack" in description else math.nan
     max_latency_ms = float(fields["max_latency_ms"])
-    return make_outcome(missed_count, window_count, max_latency_ms, ratio if math.isfinite(ratio) else None)
+    sold_fractions = float(fields["sold"]), float(fields["nominal_sold"])
+    return make_outcome(
+        missed_count, window_count, max_latency_ms, ratio if math.isfinite(ratio) else None, *sold_fractions
+    )
 
 
 def format_summary(outcomes: list[Outcome]) -> str:
@@ -73,6 +78,8 @@ def format_summary(outcomes: list[Outcome]) -> str:
     rack_failure_count = sum("rack" in outcome.description for outcome in outcomes)
     return (
         f"attainment={1 - missed_count / window_count:.5f} missed={missed_count}/{window_count} "
+        f"sold={statistics.median(outcome.sold_fraction for outcome in outcomes):.2f} "
+        f"nominal_sold={statistics.median(outcome.nominal_sold_fraction for outcome in outcomes):.2f} "
         f"scenarios_with_a_miss={sum(outcome.missed_count > 0 for outcome in outcomes)}/{len(outcomes)} "
         f"aborted={sum(bool(outcome.error) for outcome in outcomes)} "
         f"used_fraction={statistics.median(outcome.used_fraction for outcome in outcomes):.2f} "
@@ -91,6 +98,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="of every scenario (default: drawn for each)")
+    parser.add_argument("--nominal", action="store_true", help="sell 80%% at a write cost of 1, not at the default")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
@@ -100,6 +108,7 @@ def main() -> None:
             outcomes.append(outcome)
             print(
                 f"seed={outcome.seed} {outcome.description} missed={outcome.missed_count}/{outcome.window_count}",
+                f"nominal_sold={outcome.nominal_sold_fraction:.2f}",
                 outcome.error or f"repair_over_bound={outcome.repair_over_bound}",
                 flush=True,
             )

@@ -2,6 +2,9 @@
 
 Each scenario also has a random set of TRAITS, which make it harder. They change nothing else in the scenario of a seed,
 so that the effect of each can be measured by itself.
+
+A nominal scenario is 80% sold at a write cost of 1. Any other is 80% sold at the default cost, and its pools declare
+their largest request.
 """
 
 import math
@@ -29,6 +32,8 @@ FAULTS = ["silent_rack", "silent_rack", "killed_rack", "paused_manager", "drain"
 # The probability of each trait. Three quarters of the scenarios are full or aged.
 TRAITS = {"full": 0.5, "aged": 0.5, "uniform": 0.5, "full_promise": 0.3, "many_gateways": 0.3}
 FULL_VOLUME_FRACTION = 0.95
+# By min(request size, IO_UNIT_BYTES), as in src/store/io_cost.h. The benchmark prints the resulting sold fraction.
+DEFAULT_WRITE_COSTS = {4096: 1.5, IO_UNIT_BYTES: 2.297}
 
 
 def draw_generations(rng: random.Random, rack_count: int) -> list[JsonObject]:
@@ -84,6 +89,14 @@ def draw_pools(rng: random.Random, generations: list[JsonObject], pool_count: in
     weights = [min(4, rng.paretovariate(1.5)) for _ in range(pool_count)]
     shares = [weight / sum(weights) for weight in weights]
     return [draw_pool(rng, f"p{index}", share * iops, share * mib) for index, share in enumerate(shares)]
+
+
+def apply_default_write_cost(pool: JsonObject) -> None:
+    """Lower the IOPS so that the target costs as much as it did at a write cost of 1."""
+    pool["request_bytes"] = max(size for size, _ in pool["load"]["block_sizes"])
+    write_cost = DEFAULT_WRITE_COSTS[min(pool["request_bytes"], IO_UNIT_BYTES)]
+    read_percent, write_units = 100 - pool["write_percent"], pool["write_percent"] * pool["copies"]
+    pool["iops"] = round(pool["iops"] * (read_percent + write_units) / (read_percent + write_units * write_cost))
 
 
 def apply_traits(pool: JsonObject, traits: Collection[str], rack_count: int) -> None:
@@ -144,13 +157,15 @@ def draw_traits(seed: int) -> list[str]:
     return [trait for trait, probability in TRAITS.items() if rng.random() < probability]
 
 
-def generate_scenario(seed: int, traits: Collection[str]) -> JsonObject:
+def generate_scenario(seed: int, traits: Collection[str], is_nominal: bool = False) -> JsonObject:
     rng = random.Random(seed)
     rack_count = rng.randint(7, 9)
     generations = draw_generations(rng, rack_count)
     pools = draw_pools(rng, generations, rng.randint(12, 20))
     for pool in pools:
         apply_traits(pool, traits, rack_count)
+        if not is_nominal:
+            apply_default_write_cost(pool)
     environment = draw_environment(rng, pools, rack_count)
     fault = rng.choice(FAULTS)
     has_noisy_tenant = rng.random() < 0.2
@@ -161,6 +176,7 @@ def generate_scenario(seed: int, traits: Collection[str]) -> JsonObject:
         "description": "+".join([fault, *(["noisy_tenant"] if has_noisy_tenant else []), *traits]),
         "seed": seed,
         "duration_s": DURATION_S,
+        "write_cost": 1 if is_nominal else None,
         "fleet": {"racks": rack_count, "generations": generations},
         "environment": environment,
         "pools": pools,

@@ -72,6 +72,7 @@ def test_pool_life_cycle(start_cluster: Callable[..., LocalCluster]) -> None:
         "p99_ms": 500,
         "copies": 3,
         "write_percent": 50,
+        "request_bytes": 16384,
     }
     assert pool["manager"] in pool["voters"]
     assert pool["members"][0] in cli.run("pool", "show", "db")

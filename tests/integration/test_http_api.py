@@ -119,6 +119,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
         "iops": 400,
         "copies": 3,
         "write_percent": 50,
+        "request_bytes": 16384,
     }
     assert api.send_request("GET", "pools/db")["target"] == cluster.cli.get_pool("db")["target"]
     assert api.send_request("GET", "pools/db/events")[0]["kind"] == "pool_created"

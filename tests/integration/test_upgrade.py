@@ -107,6 +107,25 @@ def test_opens_a_state_of_the_previous_release_in_place(previous_fleet: Fleet, b
     check_stopped_state(previous_fleet, expected)
 
 
+def test_upgraded_disk_keeps_a_write_cost_of_1_and_a_new_one_does_not(previous_fleet: Fleet, binary: Path) -> None:
+    fleet = previous_fleet
+    fleet.cli.set_write_cost(None)
+    fleet.start_cluster(rack_count=4, iops=1000)
+    fleet.create_volume("db", iops=1600)
+    old_names = fleet.list_server_names()
+    fleet.kill_processes(*fleet.nodes)
+    install_binary(fleet, binary)
+    fleet.define_server("new", "rack-0", iops=100)
+    for _ in range(2):
+        fleet.start_processes(*old_names, "new")
+        fleet.wait_for_servers(*old_names, "new")
+        fleet.wait_for_healthy_pool("db")
+        write_costs = {name: server["write_cost"] for name, server in fleet.cli.list_servers().items()}
+        assert write_costs.pop("new") > 2
+        assert write_costs == dict.fromkeys(old_names, 1)
+        fleet.kill_processes(*old_names, "new")
+
+
 def test_upgrade_steps_move_no_replica_and_keep_credentials(previous_fleet: Fleet, binary: Path) -> None:
     """The steps of docs/install.md."""
     fleet = previous_fleet

@@ -23,8 +23,7 @@ class Cli:
         self.command_prefix: list[str] = []
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("FEDPOOL_")}
         self.environment["FEDPOOL_CONFIG"] = os.devnull
-        # The sizes in most tests assume this cost. Delete the entry for the default of the product.
-        self.environment["FEDPOOL_WRITE_COST"] = "1"
+        self.set_write_cost(1)  # The sizes in most tests assume it.
         self.environment["FEDPOOL_HOST_RECORD_DIR"] = get_host_record_directory()
         self.environment["XDG_CACHE_HOME"] = self.environment["FEDPOOL_HOST_RECORD_DIR"]
         if join:
@@ -45,6 +44,12 @@ class Cli:
             )
         except subprocess.TimeoutExpired as error:
             raise CommandError(str(error)) from error
+
+    def set_write_cost(self, write_cost: float | str | None) -> None:
+        """Apply to the servers that start from now on. None is the default of the product."""
+        self.environment.pop("FEDPOOL_WRITE_COST", None)
+        if write_cost is not None:
+            self.environment["FEDPOOL_WRITE_COST"] = str(write_cost)
 
     def run(self, *arguments: object, timeout_s: float = 60) -> str:
         """Return the standard output. Raise CommandError if the exit code is not 0."""

@@ -30,7 +30,9 @@ class LocalCluster:
 
     def start_processes(self, *flags: object) -> None:
         """Start every process that is not running."""
-        Cli(self.cli.binary).run("cluster", "up", "--dir", self.directory, *flags, timeout_s=180)
+        cli = Cli(self.cli.binary)
+        cli.set_write_cost(self.cli.environment.get("FEDPOOL_WRITE_COST"))
+        cli.run("cluster", "up", "--dir", self.directory, *flags, timeout_s=180)
 
     def stop_processes(self) -> None:
         self.cli.run("cluster", "down", "--dir", self.directory)
@@ -83,7 +85,12 @@ class LocalCluster:
 
 @contextmanager
 def run_local_cluster(
-    binary: Path, server_count: int, rack_count: int, *flags: object, directory: Path | None = None
+    binary: Path,
+    server_count: int,
+    rack_count: int,
+    *flags: object,
+    directory: Path | None = None,
+    has_default_write_cost: bool = False,
 ) -> Iterator[LocalCluster]:
     """Run a cluster on free ports, by default in a temporary directory. `flags` are passed to `cluster up`."""
     with (
@@ -91,6 +98,8 @@ def run_local_cluster(
         reserve_ports(server_count + 1) as base_port,
     ):
         cluster = LocalCluster(binary, directory or Path(temporary_directory), base_port, server_count)
+        if has_default_write_cost:
+            cluster.cli.set_write_cost(None)
         try:
             cluster.start_processes(
                 f"--servers={server_count}",

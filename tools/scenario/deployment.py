@@ -48,6 +48,7 @@ class Deployment:
         # Scenarios measure the product's defaults.
         fleet.server_flags = {"emulate_device": True}
         fleet.gateway_flags = {}
+        self.cli.set_write_cost(scenario.write_cost)
         if not scenario.has_action("slow_disk") and not fleet.has_simulated_hosts:
             fleet.server_flags["slowdown_file"] = None
         for generation in scenario.generations.values():

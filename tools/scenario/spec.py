@@ -18,6 +18,7 @@ TARGET_FLAGS = {
     "p99_ms": "--p99={}ms",
     "copies": "--copies={}",
     "write_percent": "--write-percent={}",
+    "request_bytes": "--request-size={}B",
 }
 
 UNTIMED_STATE_TIMEOUT_S = 120
@@ -66,6 +67,7 @@ class Pool:
     aging_passes: int = 0
     # The pool has one volume per gateway. They share its capacity, working set and load equally.
     gateway_count: int = 1
+    request_bytes: int | None = None
 
     @property
     def volume_names(self) -> list[str]:
@@ -73,7 +75,7 @@ class Pool:
 
     @property
     def costs(self) -> dict[str, int]:
-        """The device resources that the target needs."""
+        """The device resources that the target needs at a write cost of 1."""
         return {
             "capacity_bytes": self.capacity_mib * MIB * self.copies,
             "iops": self.iops * (100 + (self.copies - 1) * self.write_percent) // 100,
@@ -118,6 +120,8 @@ class Scenario:
     # Checks only what holds on a host of any speed, and waits after the load until the cluster has settled.
     is_untimed: bool = False
     untimed_p99_factor: int = 1
+    # None is the default of the product.
+    write_cost: float | None = 1
 
     @property
     def initial_server_count(self) -> int:
@@ -138,7 +142,7 @@ class Scenario:
 
 
 def format_target(target: JsonObject) -> list[str]:
-    return [flag.format(target[key]) for key, flag in TARGET_FLAGS.items() if key in target]
+    return [flag.format(target[key]) for key, flag in TARGET_FLAGS.items() if target.get(key) is not None]
 
 
 def _expand_event(entry: JsonObject, entry_index: int) -> list[Event]:

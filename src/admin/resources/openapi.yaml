@@ -464,6 +464,7 @@ components:
         p99_ms: {type: number}
         copies: {type: integer, description: "1 to 5. The default of a new pool is 3."}
         write_percent: {type: integer, description: "0 to 100. The default of a new pool is 50."}
+        request_bytes: {type: integer, description: "Largest usual request, 4096 to 1048576. The default of a new pool is 16384."}
     NewTarget:
       allOf: [{$ref: "#/components/schemas/Target"}, {required: [capacity_bytes, iops, p99_ms]}]
     VolumeSize:
@@ -539,6 +540,7 @@ components:
         advertised: {$ref: "#/components/schemas/Resources"}
         granted: {$ref: "#/components/schemas/Resources"}
         used_bytes: {type: integer, format: int64}
+        write_cost: {type: number, description: "Granted IOPS per write of 16 KiB. A server with 1 oversells."}
         latency_ms: {type: number}
         scrub_percent: {type: integer, description: "Progress of the running scrub pass."}
         scrub_completion_time_s: {type: integer, format: int64, nullable: true, description: "Of the last pass; Unix time."}
@@ -661,6 +663,12 @@ components:
         usable: {$ref: "#/components/schemas/Resources"}
         granted: {$ref: "#/components/schemas/Resources"}
         used_bytes: {type: integer, format: int64}
+        sold_iops:
+          type: object
+          description: "What the granted targets of the pools cost."
+          properties:
+            nominal: {type: integer, description: "At a write cost of 1."}
+            "true": {type: integer, description: "At the bound of the store."}
         pool_counts: {$ref: "#/components/schemas/Counts"}
         largest_rack_loss: {$ref: "#/components/schemas/RackLoss"}
         racks: {type: array, items: {$ref: "#/components/schemas/Rack"}}

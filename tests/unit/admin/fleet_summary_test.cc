@@ -35,6 +35,23 @@ TEST(RackLoss, IsAbsorbedIfTheTargetsFitInTheOtherRacks) {
   EXPECT_THAT(assessment.shortfalls, IsEmpty());
 }
 
+TEST(RackReserve, RefusesTheIopsThatARepairNeedsUnlessAServerOversells) {
+  ClusterStatus status = make_status(std::vector<uint32_t>(10, 6), kGiB, 8550);
+  for (proto::RackSummary& rack : status.racks) rack.set_write_surcharge(1);
+  proto::PoolTarget target = status.pools.front().target();
+  target.set_iops(8549);  // 85% of the fleet.
+  EXPECT_EQ(check_rack_reserve(status.racks, target), "");
+  const proto::PoolTarget held_target = target;
+  target.set_iops(9000);
+  EXPECT_THAT(check_rack_reserve(status.racks, target),
+              testing::ContainsRegex("short of 2,70[01] device IOPS.*lower --iops to 85(49|50)"));
+  status.racks.front().set_granted_iops(6 * held_target.iops());
+  EXPECT_THAT(check_rack_reserve(status.racks, target, held_target), testing::HasSubstr("short of 2,70"));
+  EXPECT_EQ(check_rack_reserve(status.racks, held_target, held_target), "");
+  status.racks.back().clear_write_surcharge();
+  EXPECT_EQ(check_rack_reserve(status.racks, target), "");
+}
+
 TEST(RackLoss, NamesEachShortfall) {
   EXPECT_THAT(assess_rack_loss(make_status({1, 5, 1, 1}, 100 * kGiB, 1000)).shortfalls,
               ElementsAre("30 GiB of capacity", "300 IOPS"));

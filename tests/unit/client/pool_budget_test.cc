@@ -25,6 +25,19 @@ class PoolBudgetTest : public testing::Test {
   PoolBudget budget{simulation, budgets.acquire_value(PoolId{1})};
 };
 
+TEST_F(PoolBudgetTest, WritesSpendTheirCostOfABudgetThatIncludesIt) {
+  const auto count_within_budget = [&](bool is_write, uint64_t request_bytes) {
+    simulation.advance_time(10s);
+    int count = 0;
+    while (!simulation.run_task(budget.admit_request(1, is_write, request_bytes)).is_above_budget) ++count;
+    return count;
+  };
+  budget.set_write_surcharge(1);
+  EXPECT_NEAR(count_within_budget(false, kIoUnitBytes), 350, 1);
+  EXPECT_NEAR(count_within_budget(true, kIoUnitBytes), 350.0 / 6, 1);
+  EXPECT_GT(count_within_budget(true, kBlockBytes), 350 / 5);
+}
+
 TEST_F(PoolBudgetTest, AllowsABurstOfOneSecondAndChargesEachCopy) {
   EXPECT_FALSE(admit_write(66).is_above_budget);
   EXPECT_FALSE(admit_write(1).is_above_budget);

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "market/write_cost_setting.h"
+#include "shaper/write_cost.h"
 #include "simulation/runtime/device.h"
 #include "simulation/runtime/memory_metadata_store.h"
 #include "simulation/runtime/status_matchers.h"
@@ -55,7 +57,7 @@ class LedgerTest : public testing::Test {
   LedgerTest() { EXPECT_OK(restart_ledger()); }
 
   Status restart_ledger() {
-    LedgerOptions options{.capacity_bytes = 100 * kMiB, .profile = profile};
+    LedgerOptions options{.capacity_bytes = 100 * kMiB, .profile = profile, .write_surcharge = write_surcharge};
     options.server.set_server_id(kServerId);
     return ledger.emplace(process, metadata, *shaper, options).load();
   }
@@ -70,6 +72,7 @@ class LedgerTest : public testing::Test {
   simulation::SimulatedDevice device{process};
   simulation::MemoryMetadataStore metadata{process};
   DeviceProfile profile{1000, 100.0 * kMiB, 1ms};
+  double write_surcharge = 0;
   std::unique_ptr<shaper::Shaper> shaper = shaper::make_shaper(process, device, profile);
   std::optional<Ledger> ledger;
   TaskScope tasks;
@@ -126,6 +129,89 @@ TEST_F(LedgerTest, RestartWithFewerIopsReducesTheGrants) {
   ASSERT_OK(simulation.run_task(ledger->release_grants(make_release(1, 1))));
   EXPECT_THAT(get_rejections(make_award({make_grant(2, 1, 200)})), ElementsAre(""));
   EXPECT_EQ(ledger->get_bid().granted_iops(), 200);
+}
+
+TEST_F(LedgerTest, ChargesWritesByTheirSizeAndReadsOnce) {
+  write_surcharge = shaper::kStoreWriteSurcharge;
+  ASSERT_OK(restart_ledger());
+  proto::Grant grant = make_grant(1, 1, 600);
+  EXPECT_THAT(get_rejections(make_award({grant})), ElementsAre("short of IOPS"));
+  grant.set_request_bytes(kBlockBytes);
+  grant.set_write_iops(500);
+  EXPECT_THAT(get_rejections(make_award({grant})), ElementsAre(""));
+  EXPECT_NEAR(ledger->get_bid().granted_iops(), 100 + 500 * store::bound_write_units(kBlockBytes), 0.01);
+  grant.clear_request_bytes();
+  EXPECT_THAT(get_rejections(make_award({grant})), ElementsAre("short of IOPS"));
+  ASSERT_OK(simulation.run_task(ledger->release_grants(make_release(1, 1))));
+  EXPECT_EQ(ledger->get_bid().granted_iops(), 0);
+  EXPECT_THAT(ledger->get_bid().latency_classes(), testing::IsEmpty());
+}
+
+TEST_F(LedgerTest, RestartWithAHigherWriteCostReducesTheGrants) {
+  std::vector<proto::Grant> grants;
+  for (uint64_t grant_id = 1; grant_id <= 27; ++grant_id) grants.push_back(make_grant(grant_id, 1, 35));
+  ASSERT_THAT(get_rejections(make_award(grants)), testing::Each(""));
+  write_surcharge = 1.3;
+  ASSERT_OK(restart_ledger());
+  EXPECT_THAT(ledger->get_bid().granted_iops(), testing::AllOf(testing::Le(980), testing::Gt(979)));
+  EXPECT_NEAR(ledger->get_grants().at(GrantId{1}).write_iops(), 980.0 / 27 / 2.3, 0.01);
+  EXPECT_THAT(get_rejections(make_award({grants.front()})), ElementsAre("short of IOPS"));
+}
+
+TEST_F(LedgerTest, TailAndRequestSizeLimitGrowthButNoRepairAndNoOversellingServer) {
+  proto::Grant small_window = make_grant(1, 1, 190, 5ms);
+  small_window.set_tail_class(proto::TAIL_CLASS_SMALL_WINDOW);
+  proto::Grant large_requests = make_grant(1, 1, 10, 10ms);
+  large_requests.set_request_bytes(64 * kKiB);
+  for (const proto::Grant& grant : {small_window, large_requests}) {
+    proto::Bid bid = ledger->get_bid();
+    EXPECT_EQ(check_admission(bid, grant, proto::GRANT_PRIORITY_GROWTH), Rejection::kNone);
+    bid.set_write_surcharge(1);
+    EXPECT_EQ(check_admission(bid, grant, proto::GRANT_PRIORITY_GROWTH), Rejection::kLatency);
+    EXPECT_EQ(check_admission(bid, grant, proto::GRANT_PRIORITY_REPAIR), Rejection::kNone);
+    proto::Grant changed = grant;
+    changed.set_p99_us(find_admissible_p99(bid, grant) / 1us);
+    EXPECT_EQ(check_admission(bid, changed, proto::GRANT_PRIORITY_GROWTH), Rejection::kNone);
+  }
+}
+
+TEST_F(LedgerTest, GrowthKeepsTheTailOfASmallPoolWithTheSameP99) {
+  write_surcharge = 1;
+  ASSERT_OK(restart_ledger());
+  proto::Grant small_window = make_grant(1, 1, 5, 10ms);
+  const proto::Grant other = make_grant(2, 1, 315, 10ms);
+  ASSERT_EQ(check_admission(ledger->get_bid(), other, proto::GRANT_PRIORITY_GROWTH), Rejection::kNone);
+  small_window.set_tail_class(proto::TAIL_CLASS_SMALL_WINDOW);
+  EXPECT_THAT(get_rejections(make_award({small_window, other})), ElementsAre("", "unable to keep the p99 latency"));
+}
+
+TEST_F(LedgerTest, DiskKeepsItsWriteCostUntilTheOperatorChangesIt) {
+  const auto start = [&](std::optional<WriteCostSetting> setting, bool is_new_disk = false) {
+    return simulation.run_task(resolve_write_surcharge(metadata, setting, is_new_disk)).value();
+  };
+  EXPECT_EQ(start(std::nullopt), 0);
+  EXPECT_EQ(start(std::nullopt, /*is_new_disk=*/true), shaper::kStoreWriteSurcharge);
+  EXPECT_EQ(start(std::nullopt), shaper::kStoreWriteSurcharge);
+  EXPECT_EQ(start(WriteCostSetting{1.5}), 0.5);
+  EXPECT_EQ(start(std::nullopt), 0.5);
+  EXPECT_EQ(start(WriteCostSetting{1}), 0);
+  EXPECT_EQ(start(std::nullopt), 0);
+}
+
+TEST(WriteCost, DefaultCoversTheBoundOfEachSizeUpToTheDeclaredOne) {
+  for (uint64_t declared_bytes = kBlockBytes; declared_bytes <= kMiB; declared_bytes += kBlockBytes) {
+    for (uint64_t byte_count = kBlockBytes; byte_count <= declared_bytes; byte_count += kBlockBytes) {
+      ASSERT_GE(shaper::get_write_cost(shaper::kStoreWriteSurcharge, declared_bytes) + 1e-9,
+                store::bound_write_units(byte_count) / count_io_units(byte_count));
+    }
+  }
+}
+
+TEST(WriteCost, ParserRefusesOtherValuesThanAutoAndAFactorInRange) {
+  EXPECT_EQ(parse_write_cost("Auto")->factor, std::nullopt);
+  EXPECT_EQ(parse_write_cost("1.5")->factor, 1.5);
+  for (const char* text : {"0", "0.99", "17", "nan", "inf", "1,5", "high"})
+    EXPECT_FALSE(parse_write_cost(text).ok()) << text;
 }
 
 TEST_F(LedgerTest, RejectedResizeKeepsTheOldAmounts) {

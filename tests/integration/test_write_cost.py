@@ -84,5 +84,5 @@ def test_cost_of_1_only_warns_and_lasts_until_it_is_raised(default_cluster: Loca
 
 @pytest.mark.parametrize("value", ["0.5", "many"])
 def test_invalid_write_cost_is_a_usage_error(cli: Cli, tmp_path: Path, value: str) -> None:
-    with pytest.raises(CommandError, match="--write-cost.* is not auto or a factor from 1 to 16"):
+    with pytest.raises(CommandError, match=r"--write-cost.* is not auto or a factor from 1 to 16"):
         cli.run("cluster", "up", "--dir", tmp_path / "fleet", "--write-cost", value)

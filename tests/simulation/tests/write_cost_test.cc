@@ -70,8 +70,9 @@ TEST(WriteCost, RaisedCostNeverOvercommitsAndDegradesAPoolThatNoLongerFits) {
 TEST(WriteCost, FleetThatIsSoldUpToItsReserveRepairsARack) {
   LoadedCluster cluster(make_options(std::nullopt));
   PoolOptions options{.iops = 6100, .p99 = 1s};
-  EXPECT_THAT(cluster.run_task(cluster.get_admin().create_and_assess_pool("db", options.to_target(), {})).status(),
-              testing::Property(&Status::ToString, testing::HasSubstr("lower --iops to 6019")));
+  EXPECT_THAT(
+      cluster.run_task(cluster.get_admin().create_and_assess_pool("db", options.to_target(), {})).status().ToString(),
+      testing::HasSubstr("lower --iops to 6019"));
   options.iops = 6019;
   ASSERT_OK(cluster.run_task(cluster.get_admin().create_and_assess_pool("db", options.to_target(), {})));
   const PoolId pool_id = cluster.create_loaded_pool(options);

@@ -179,7 +179,7 @@ TEST_F(LedgerTest, GrowthKeepsTheTailOfASmallPoolWithTheSameP99) {
   write_surcharge = 1;
   ASSERT_OK(restart_ledger());
   proto::Grant small_window = make_grant(1, 1, 5, 10ms);
-  const proto::Grant other = make_grant(2, 1, 315, 10ms);
+  const proto::Grant other = make_grant(2, 1, 335, 10ms);
   ASSERT_EQ(check_admission(ledger->get_bid(), other, proto::GRANT_PRIORITY_GROWTH), Rejection::kNone);
   small_window.set_tail_class(proto::TAIL_CLASS_SMALL_WINDOW);
   EXPECT_THAT(get_rejections(make_award({small_window, other})), ElementsAre("", "unable to keep the p99 latency"));

@@ -29,14 +29,21 @@ void PoolBudget::set_write_surcharge(double write_surcharge) {
   units_per_second_ = std::max(1.0, shaper::compute_target_iops(target_, write_surcharge_));
 }
 
+double PoolBudget::compute_cost(double io_units, bool is_write, uint64_t request_bytes) const {
+  if (!is_write) return io_units;
+  return io_units * target_.copies() * shaper::get_write_cost(write_surcharge_, std::max(kBlockBytes, request_bytes));
+}
+
+std::optional<PoolBudget::Ticket> PoolBudget::try_admit_request(double io_units, bool is_write,
+                                                                uint64_t request_bytes) {
+  if (!waiting_reads_.empty() || !waiting_writes_.empty()) return std::nullopt;
+  return try_admit(compute_cost(io_units, is_write, request_bytes));
+}
+
 Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write, uint64_t request_bytes) {
-  const double cost =
-      is_write ? io_units * target_.copies() * shaper::get_write_cost(write_surcharge_, request_bytes) : io_units;
+  const double cost = compute_cost(io_units, is_write, request_bytes);
   IntrusiveList<WaitingRequest>& queue = is_write ? waiting_writes_ : waiting_reads_;
   const IntrusiveList<WaitingRequest>& other_queue = is_write ? waiting_reads_ : waiting_writes_;
-  if (queue.empty() && other_queue.empty()) {
-    if (std::optional<Ticket> ticket = try_admit(cost)) co_return *std::move(ticket);
-  }
   WaitingRequest request(*this, queue);
   while (&queue.front() != &request) co_await request.became_first.wait();
   while (true) {

@@ -3,8 +3,8 @@
 Each scenario also has a random set of TRAITS, which make it harder. They change nothing else in the scenario of a seed,
 so that the effect of each can be measured by itself.
 
-A nominal scenario is 80% sold at a write cost of 1. Any other is 80% sold at the default cost, and its pools declare
-their largest request.
+A nominal scenario is 80% sold at a write cost of 1. Any other is 80% sold at the default cost. Its pools declare
+their largest request, but at most the default size: admission would refuse many 10 ms pools that declared 64 KiB.
 """
 
 import math
@@ -32,7 +32,7 @@ FAULTS = ["silent_rack", "silent_rack", "killed_rack", "paused_manager", "drain"
 # The probability of each trait. Three quarters of the scenarios are full or aged.
 TRAITS = {"full": 0.5, "aged": 0.5, "uniform": 0.5, "full_promise": 0.3, "many_gateways": 0.3}
 FULL_VOLUME_FRACTION = 0.95
-# By min(request size, IO_UNIT_BYTES), as in src/store/io_cost.h. The benchmark prints the resulting sold fraction.
+# By request size, as in src/store/io_cost.h. The benchmark prints the resulting sold fraction.
 DEFAULT_WRITE_COSTS = {4096: 1.5, IO_UNIT_BYTES: 2.297}
 
 
@@ -93,8 +93,8 @@ def draw_pools(rng: random.Random, generations: list[JsonObject], pool_count: in
 
 def apply_default_write_cost(pool: JsonObject) -> None:
     """Lower the IOPS so that the target costs as much as it did at a write cost of 1."""
-    pool["request_bytes"] = max(size for size, _ in pool["load"]["block_sizes"])
-    write_cost = DEFAULT_WRITE_COSTS[min(pool["request_bytes"], IO_UNIT_BYTES)]
+    pool["request_bytes"] = min(IO_UNIT_BYTES, max(size for size, _ in pool["load"]["block_sizes"]))
+    write_cost = DEFAULT_WRITE_COSTS[pool["request_bytes"]]
     read_percent, write_units = 100 - pool["write_percent"], pool["write_percent"] * pool["copies"]
     pool["iops"] = round(pool["iops"] * (read_percent + write_units) / (read_percent + write_units * write_cost))
 

@@ -38,11 +38,13 @@ class PoolBudget {
       : scheduler_(scheduler), balance_(std::move(balance)), above_budget_finished_(scheduler) {}
 
   void set_target(const proto::PoolTarget& target);
+  // Of the pool's servers; see shaper/write_cost.h.
+  void set_write_surcharge(double write_surcharge);
   // Admits reads in FIFO order, and writes too. While both wait, they get equal units. A write costs `io_units` for
-  // each copy.
-  Task<Ticket> admit_request(double io_units, bool is_write);
+  // each copy, times the write cost of `request_bytes`.
+  Task<Ticket> admit_request(double io_units, bool is_write, uint64_t request_bytes = kIoUnitBytes);
   // As admit_request(), but returns nullopt instead of waiting.
-  std::optional<Ticket> try_admit_request(double io_units, bool is_write);
+  std::optional<Ticket> try_admit_request(double io_units, bool is_write, uint64_t request_bytes);
   // Returns the tokens of a request that was not sent.
   void refund_ticket(Ticket ticket);
   // Whether the tenant has been above its promised rate at any time since `time`. The latency target does not apply
@@ -61,16 +63,15 @@ class PoolBudget {
     Condition became_first;
   };
 
-  [[nodiscard]] double compute_cost(double io_units, bool is_write) const {
-    return is_write ? io_units * copies_ : io_units;
-  }
+  [[nodiscard]] double compute_cost(double io_units, bool is_write, uint64_t request_bytes) const;
   bool try_spend_tokens(double cost, TimePoint now);
   bool try_enter_window(double cost, TimePoint now);
   std::optional<Ticket> try_admit(double cost);
 
   Scheduler& scheduler_;
   double units_per_second_ = 0;
-  double copies_ = 1;
+  proto::PoolTarget target_;
+  double write_surcharge_ = 0;
   std::shared_ptr<BudgetBalance> balance_;
   TimePoint exceeded_time_ = TimePoint::min();
   size_t above_budget_units_ = 0;

@@ -84,7 +84,7 @@ than about 14 servers, each gets too few requests to start, which bounds the cos
 | Our own TLS record layer on libipsec-mb (17735da) | 235 | 145 | 1,280 | 382 |
 
 That layer took the traffic secrets from OpenSSL's handshake, copied nothing, and encrypted 4 KiB in 0.4 µs instead of 1.9 (on a busy host). We
-removed it: the gain does not justify a second implementation of security-critical code.
+removed it: the gain does not justify a second implementation of security-critical code. [It returned](tls-records.md) as the only one.
 
 We expected OpenSSL 3.6, which has vector AES, to give most of that gain. It gave +7%, -11% and +9% for the first three columns, so
 the cost probably lies around the cipher. The test kernel has no kernel TLS.

@@ -2,6 +2,9 @@
 
 #define XXH_STATIC_LINKING_ONLY
 #include <xxhash.h>
+#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
+#include <xxh_x86dispatch.h>  // Selects the processor's widest vector instructions, with the same results.
+#endif
 
 #include "base/checksum.h"
 #include "base/test_hooks.h"

@@ -63,7 +63,7 @@ StripedVolume::Piece StripedVolume::get_piece(const PieceLayout& layout, size_t 
 }
 
 VolumeRequest StripedVolume::start_request(const RequestOrigin* writer, uint64_t payload_bytes) {
-  return {*pool_, sessions_, writer, request_timeout_, payload_bytes > kMaxUnpacedBytes};
+  return {*pool_, sessions_, writer, request_timeout_, payload_bytes, payload_bytes > kMaxUnpacedBytes};
 }
 
 template <typename Operation>

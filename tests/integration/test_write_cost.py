@@ -73,7 +73,7 @@ def test_cost_of_1_only_warns_and_lasts_until_it_is_raised(default_cluster: Loca
     assert "may miss its p99" in cli.run("pool", "create", "large", *LARGE_REQUEST_TARGET, "--p99=10ms", "--dry-run")
     assert "no headroom" in cli.run("pool", "create", "db", *TARGET, "--iops=1400")
     assert re.search(
-        r"Sold +19\d% of the IOPS at the true write cost, 84% at a cost of 1", cli.run("cluster", "status")
+        r"Sold +20\d% of the IOPS at the true write cost, 84% at a cost of 1", cli.run("cluster", "status")
     )
 
     default_cluster.stop_processes()

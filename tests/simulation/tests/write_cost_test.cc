@@ -72,8 +72,8 @@ TEST(WriteCost, FleetThatIsSoldUpToItsReserveRepairsARack) {
   PoolOptions options{.iops = 6100, .p99 = 1s};
   EXPECT_THAT(
       cluster.run_task(cluster.get_admin().create_and_assess_pool("db", options.to_target(), {})).status().ToString(),
-      testing::HasSubstr("lower --iops to 6019"));
-  options.iops = 6019;
+      testing::HasSubstr("lower --iops to 5792"));
+  options.iops = 5792;
   ASSERT_OK(cluster.run_task(cluster.get_admin().create_and_assess_pool("db", options.to_target(), {})));
   const PoolId pool_id = cluster.create_loaded_pool(options);
   SimulatedServer& server = cluster.get_plain_member(pool_id);

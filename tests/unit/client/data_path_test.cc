@@ -225,7 +225,7 @@ TEST_F(DataPath, ReadAfterGatewayRestartWithMemberDownWritesNothing) {
   stop_server(2);
   Gateway& second = add_gateway();
   ASSERT_EQ(read_block(second, 0), 1);
-  simulation.advance_time(1s);
+  simulation.advance_time(3s);  // The stores empty their logs.
   for (Server& server : servers) server.device.get_counters() = {};
   for (uint64_t block = 0; block < 100; ++block) ASSERT_EQ(read_block(second, block), 1);
   EXPECT_EQ(servers[0].device.get_counters().read_units + servers[1].device.get_counters().read_units, 100);

@@ -154,7 +154,7 @@ TEST_F(LedgerTest, RestartWithAHigherWriteCostReducesTheGrants) {
   write_surcharge = 1.3;
   ASSERT_OK(restart_ledger());
   EXPECT_THAT(ledger->get_bid().granted_iops(), testing::AllOf(testing::Le(980), testing::Gt(979)));
-  EXPECT_NEAR(ledger->get_grants().at(GrantId{1}).write_iops(), 980.0 / 27 / 2.4, 0.01);
+  EXPECT_NEAR(ledger->get_grants().at(GrantId{1}).write_iops(), 980.0 / 27 / 2.3, 0.01);
   EXPECT_THAT(get_rejections(make_award({grants.front()})), ElementsAre("short of IOPS"));
 }
 

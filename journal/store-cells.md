@@ -1,0 +1,57 @@
+# Cells: a write cost that does not depend on fill or age
+
+Continues [store-write-cost](store-write-cost.md) and [slo-causes](slo-causes.md). Figures are **simulated**, one run each, in device units
+per request, with incompressible data and uniform addresses. Unless stated they are from `store_benchmark units` on 128 MiB and 2,700 IOPS.
+*Mixed* is 58% 4 KiB, 12% 8 KiB, 18% 16 KiB, 7% 32 KiB and 5% 64 KiB, at any offset. docs/internals/formats.md has the current table.
+
+## Problem
+
+A full store wrote back only small overwrites, and only while its free space was contiguous. Nothing kept it so. Larger writes, 4 KiB-only
+traffic and first writes in random order all fragmented it for good, and a 64 KiB request then took up to 16 operations.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Write back up to 64 KiB, and change nothing else | The trial of slo-causes. It keeps a layout but creates none: data that was first written at random stays scattered. |
+| Fixed cells and a circular log, as a new format | Not built. A fixed address cannot leave a replaced block where it is, a sparse volume would take 16 times its size, and a full old disk has no room for the conversion. |
+| **Cells as a placement policy** | Chosen. The index still names every address, so a block may be anywhere, and recovery is unchanged. |
+
+The chosen design has the cost of the fixed one, because its log and its write-backs make the same requests. So the two were no real trade-off. It
+pays about 0.02 units for each relocation record. The last commit with the old policies is 48a5c99c.
+
+The free space map tells *holes* from whole free cells. The log takes only whole cells, and all its blocks leave again, so it needs no region of its own.
+A log device would replace these cells, and leave the write-backs as they are.
+
+## What each change gained
+
+| Change | Before | After |
+|---|---|---|
+| A first write goes straight to its home while the log is full, instead of becoming a stray. Also: a relocation in flight counts as done. | 2.49 and 2.35; p99 294 ms | 2.15 and 1.22; 2.4 ms |
+| A whole cell uses the log if no cell is free, and one stray no longer makes strays of its neighbors; 16 KiB in overload | Scan cost 1.09 | 0.96 |
+| The log splits a commit over two areas instead of writing a tail slot; 64 KiB at any offset | 8.91 | 8.32 |
+| Paced write-backs start at half of the free cells and urgent ones at twice, instead of 3/4 and 1; mixed at 96% of the capacity | p99 26 ms | 2.4 ms |
+| A commit that lacks blocks waits for write-backs instead of dropping their homes; aligned 64 KiB, 64 MiB at 95% | 8.5 | Below 4.6 |
+
+## Wrong guesses
+
+- **Evicting once-written blocks first,** as the old cache did. Each block that stays pins a whole cell of the log. The mixed p99 rose from 2.4 to
+  16 ms. Plain LRU costs a workload with 90% of its writes on 5% of the blocks 1.22 units, where cold separation stayed below 1.2.
+- **Making commits wait for the log from 55% full.** It is simpler, but `write_cost`, which sells at a cost of 1, then missed all 30 windows with
+  requests of 34 s. Between 55% and 70% a saturated device therefore makes strays, and the scenario recovers by its fourth window.
+- **Homes for first writes on an empty device.** The cache then hid damage from five tests that read a block right after writing it. The first 0.4%
+  of a device are now strays, which also leaves small benchmarks as they were.
+- **Strays are harmless.** Each that takes another block's place makes that block a stray, and the tail areas for strays hold further places. Reservations
+  stop this chain.
+
+## What it costs
+
+- **Half-empty devices still fragment.** Their overwrites cost 1.03 because they are not written back, and we found no way to have both. A
+  64 KiB read there takes 16 operations after uniform 4 KiB writes, until the device is idle for 30 s or reaches 55%.
+- **First writes** of 4 KiB cost as much as overwrites of a full device, once. A lone 16 KiB piece of a repair costs 2 instead of 1.25, because its tail
+  cannot follow it: the next piece needs that block. A commit without a tail would save this, and was not built.
+- **Packed blocks are gone.** They gave compressible 4 KiB writes a cost of 1.04 on a full device, but only by leaving each block where it fell.
+- **Aligned 64 KiB** costs 1.155 per unit in saturation and 1.22 singly; the target was 1.15. A tail can follow a cell only if the next one is free too,
+  and the conservation law of [store-layout](store-layout.md) holds for cells as for blocks.
+- **Retained blocks** break the bound for writes of several blocks. With a tenth of the blocks displaced, 16 KiB costs 2.69 and 256 KiB 2.0 per unit.
+

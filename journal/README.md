@@ -20,6 +20,10 @@ Read these first:
 | | [host-record](host-record.md) | Detecting an old disk across a reboot |
 | | [reserved-space](reserved-space.md) | Undo space per grant; nothing borrows space |
 | | [settlement-plan](settlement-plan.md) | The settlement as a pure function, checked exhaustively |
+| | [incomplete-blocks](incomplete-blocks.md) | Why a block changes only once after a host is restored |
+| | [tail-limit](tail-limit.md) | At most 256 writes above the watermark |
+| | [progress-timeouts](progress-timeouts.md) | One timeout that follows progress |
+| | [volume-width](volume-width.md) | How many shards a volume gets; 20,000 volumes per pool |
 | | [failed-writes](failed-writes.md) | Void versions without a timer; fair turns for gateways; export names |
 | | [shared-gateway](shared-gateway.md) | Memory and pacing of large requests |
 | | [wide-pools](wide-pools.md) | Catalog deltas, shard bitmaps and shared lookups |
@@ -58,12 +62,14 @@ Read these first:
 | | [disk-evidence](disk-evidence.md) | Six voters, evidence that a disk is current, and rebuilds that lose no volume |
 | | [explicit-recovery](explicit-recovery.md) | Why `server remove` changes no quorum |
 | | [deletion-and-names](deletion-and-names.md) | Confirmation without exceptions; short export names |
+| | [control-cost](control-cost.md) | Control paths that grew with the pool, the fleet or its age |
 | | [one-control-plane](one-control-plane.md) | Deleting the switch at 720 servers |
 | | [overload](overload.md) | The feedback loops that kept a large fleet saturated, and the cost of an idle server |
 | | [repair spread](repair-spread.md) | Over how many servers and racks to spread a pool |
 | Speed | [baseline](baseline.md) | The commit that later versions are measured against |
 | | [speed-prototypes](speed-prototypes.md) | Profiles, Vitastor, and prototypes of a faster data path; why not io_uring, UDP or leases |
 | | [speed-benchmark](speed-benchmark.md) | A cheap client, encrypted links and a measured roofline |
+| | [tls-records](tls-records.md) | One record layer for all TLS streams |
 | | [event-loop](event-loop.md) | The event loop and peer links |
 | | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |
 | | [polling](polling.md) | When an event loop polls, on fast and on slow devices |
@@ -76,6 +82,8 @@ Read these first:
 | | [cold-start](cold-start.md) | Clients that arrive before the first election |
 | | [pool-listing](pool-listing.md) | Listing thousands of pools |
 | | [server-identity](server-identity.md) | Changed racks, duplicate names, and the state of a pool without a manager |
+| | [status-cache](status-cache.md) | One status for all HTTP requests; the dashboard in an outage |
+| | [hosts](hosts.md) | One process per disk, and a grace period per host |
 | | [maintenance](maintenance.md) | Maintenance windows and faulty disks |
 | | [slo-evidence](slo-evidence.md) | SLO windows, gateway stalls, attachments and the pool count estimate |
 | | [least-privilege](least-privilege.md) | Gateway credentials, secret rotation, and clients that survive a gateway restart |

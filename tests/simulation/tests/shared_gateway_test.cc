@@ -18,6 +18,13 @@ class ManyVolumes : public testing::Test {
     return traffic.byte_count;
   }
 
+  // Takes the minimum of several calls, because some coincide with periodic messages of up to several KB.
+  uint64_t measure_min_traffic(absl::FunctionRef<void()> function) {
+    uint64_t byte_count = UINT64_MAX;
+    for (int index = 0; index < 5; ++index) byte_count = std::min(byte_count, measure_traffic(function));
+    return byte_count;
+  }
+
   void create_volumes(size_t total_count) {
     for (; volume_count_ < total_count; ++volume_count_) {
       ASSERT_OK(cluster_.run_task(cluster_.get_admin().create_volume("db", std::to_string(volume_count_), 256 * kKiB)));
@@ -38,23 +45,18 @@ class ManyVolumes : public testing::Test {
 
 TEST_F(ManyVolumes, LastCreationSendsNoMoreThanAnEarlyOne) {
   create_volumes(70);  // Fills the list of recent requests in the header.
-  const auto measure_cheapest_creation = [&] {
-    uint64_t byte_count = UINT64_MAX;
-    for (int index = 0; index < 5; ++index) {
-      byte_count = std::min(byte_count, measure_traffic([&] { create_volumes(volume_count_ + 1); }));
-    }
-    return byte_count;
-  };
-  const uint64_t early_bytes = measure_cheapest_creation();
+  const auto create_volume = [&] { create_volumes(volume_count_ + 1); };
+  const uint64_t early_bytes = measure_min_traffic(create_volume);
   create_volumes(kVolumeCount);
-  EXPECT_LT(measure_cheapest_creation(), 1.1 * early_bytes);
+  EXPECT_LT(measure_min_traffic(create_volume), 1.1 * early_bytes);
 }
 
 TEST_F(ManyVolumes, AttachmentFetchesOnlyItsVolumeAndConcurrentOnesShareRequests) {
   create_volumes(1);
-  const uint64_t single_bytes = measure_traffic([&] { attach_volumes(cluster_.add_gateway(), 1); });
+  const auto attach_volume = [&] { attach_volumes(cluster_.add_gateway(), 1); };
+  const uint64_t single_bytes = measure_min_traffic(attach_volume);
   create_volumes(kVolumeCount);
-  EXPECT_LT(measure_traffic([&] { attach_volumes(cluster_.add_gateway(), 1); }), 1.5 * single_bytes);
+  EXPECT_LT(measure_min_traffic(attach_volume), 1.1 * single_bytes);
   EXPECT_LT(measure_traffic([&] { attach_volumes(cluster_.add_gateway(), 2000); }), single_bytes + 200 * kVolumeCount);
 }
 

@@ -13,7 +13,8 @@ REPOSITORY = Path(__file__).parents[1]
 
 def pytest_configure() -> None:
     """No process that a test starts, also without the harness, may use the host's default directory."""
-    os.environ["FEDPOOL_HOST_RECORD_DIR"] = os.environ["XDG_CACHE_HOME"] = get_host_record_directory()
+    for name in ("FEDPOOL_HOST_RECORD_DIR", "XDG_CACHE_HOME", "XDG_STATE_HOME"):
+        os.environ[name] = get_host_record_directory()
 
 
 @pytest.fixture(scope="session")

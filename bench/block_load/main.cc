@@ -9,9 +9,12 @@
 #include <thread>
 
 #include "block_load/nbd_client.h"
+#include "block_load/vhost_client.h"
 
 namespace fedpool::block_load {
 namespace {
+
+constexpr std::string_view kVhostScheme = "vhost-user:";
 
 void print_results(const std::deque<Workload>& workloads) {
   std::vector<float> latencies_us;
@@ -35,16 +38,21 @@ void print_results(const std::deque<Workload>& workloads) {
 void run_workloads(const WorkloadOptions& options, const std::vector<std::string>& uris) {
   // The default slack of 50 us would count as latency of an open loop.
   prctl(PR_SET_TIMERSLACK, 1);
-  std::deque<NbdClient> clients;
+  std::vector<std::unique_ptr<Client>> clients;
   std::deque<Workload> workloads;
   for (const std::string& uri : uris) {
-    workloads.emplace_back(options, clients.emplace_back(uri).get_volume_bytes(), std::random_device()());
+    if (uri.starts_with(kVhostScheme)) {
+      clients.push_back(std::make_unique<VhostClient>(uri.substr(kVhostScheme.size()), options));
+    } else {
+      clients.push_back(std::make_unique<NbdClient>(uri));
+    }
+    workloads.emplace_back(options, clients.back()->get_volume_bytes(), std::random_device()());
   }
   {
     std::vector<std::jthread> threads;
     threads.reserve(uris.size());
     for (size_t index = 0; index < uris.size(); ++index) {
-      threads.emplace_back([&, index] { clients[index].run_workload(workloads[index], options.queue_depth); });
+      threads.emplace_back([&, index] { clients[index]->run_workload(workloads[index], options.queue_depth); });
     }
   }
   print_results(workloads);
@@ -61,8 +69,8 @@ int main(int argc, char** argv) {
                                                     {"zero", Operation::kWriteZeroes}};
   fedpool::block_load::WorkloadOptions options;
   std::vector<std::string> uris;
-  CLI::App app("Runs one workload on each NBD export, and prints the total as JSON.");
-  app.add_option("uris", uris)->required();
+  CLI::App app("Runs one workload on each volume, and prints the total as JSON.");
+  app.add_option("uris", uris, "NBD URIs, or vhost-user:PATH")->required();
   app.add_option("--operation", options.operation)->transform(CLI::CheckedTransformer(operations));
   app.add_option("--request-bytes", options.request_bytes)->check(CLI::PositiveNumber);
   app.add_option("--alignment-bytes", options.alignment_bytes, "Of random offsets [default: --request-bytes]");

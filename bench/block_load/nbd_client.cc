@@ -1,9 +1,7 @@
 #include "block_load/nbd_client.h"
 
-#include <poll.h>
 #include <sys/socket.h>
 
-#include <chrono>
 #include <climits>
 #include <cstring>
 
@@ -15,9 +13,6 @@ namespace {
 // Replies are handled, and new requests sent, after at most this many bytes, so that the server does not run idle.
 constexpr size_t kMinInputBytes = 128 * kKiB;
 constexpr int kSendBufferBytes = 2 * kMiB;
-constexpr double kReplyTimeoutSeconds = 60;
-
-double get_time() { return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count(); }
 
 nbd::Command get_command(Operation operation) {
   if (operation == Operation::kRead) return nbd::kCommandRead;
@@ -97,10 +92,8 @@ bool NbdClient::receive_replies(Workload& workload) {
 }
 
 void NbdClient::wait_for_socket(std::optional<double> deadline_s) const {
-  const int64_t timeout_ns = std::max(0.0, deadline_s ? *deadline_s - get_time() : kReplyTimeoutSeconds) * 1e9;
-  const timespec timeout{timeout_ns / 1'000'000'000, timeout_ns % 1'000'000'000};
   pollfd descriptor{socket_, static_cast<short>(POLLIN | (output_.empty() ? 0 : POLLOUT)), 0};
-  FEDPOOL_CHECK(ppoll(&descriptor, 1, &timeout, nullptr) != 0 || deadline_s, "no reply for {} s", kReplyTimeoutSeconds);
+  wait_for_descriptors({&descriptor, 1}, deadline_s);
 }
 
 }  // namespace fedpool::block_load

@@ -6,19 +6,19 @@
 #include <memory>
 #include <string>
 
-#include "block_load/workload.h"
+#include "block_load/client.h"
 #include "nbd/protocol.h"
 
 namespace fedpool::block_load {
 
 // Runs a workload on one NBD connection. libnbd negotiates. The requests bypass it, because libnbd makes several
 // system calls for each, and this class sends and receives many in one. Any error aborts the process.
-class NbdClient {
+class NbdClient final : public Client {
  public:
   explicit NbdClient(const std::string& uri);
 
-  [[nodiscard]] uint64_t get_volume_bytes() const { return nbd_get_size(handle_.get()); }
-  void run_workload(Workload& workload, uint32_t queue_depth);
+  [[nodiscard]] uint64_t get_volume_bytes() const override { return nbd_get_size(handle_.get()); }
+  void run_workload(Workload& workload, uint32_t queue_depth) override;
 
  private:
   void queue_requests(Workload& workload);

@@ -11,7 +11,6 @@ namespace fedpool::block_load {
 namespace {
 
 constexpr uint64_t kSectorBytes = 512;
-constexpr uint64_t kScanRequestBytes = 64 * kKiB;
 
 // Writes incompressible bytes that depend only on `seed`, or zeros if it is 0.
 void generate_bytes(uint64_t seed, std::span<uint8_t> output) {
@@ -41,7 +40,7 @@ Workload::Workload(const WorkloadOptions& options, uint64_t volume_bytes, uint64
   if (options_.alignment_bytes == 0) options_.alignment_bytes = options.request_bytes;
   std::iota(free_slot_indices_.begin(), free_slot_indices_.end(), 0);
   for (Slot& slot : slots_) {
-    slot.data.resize(std::max<uint64_t>(options.request_bytes, options.is_verified ? kScanRequestBytes : 0));
+    slot.data.resize(options.get_max_request_bytes());
     generate_bytes(random_() | 1, slot.data);
   }
   if (!options.is_sequential) pass_stride_ = count_requests_per_pass() * 5 / 8 + 1;

@@ -7,8 +7,12 @@
 
 #include "base/buffer.h"
 #include "base/random.h"
+#include "base/units.h"
 
 namespace fedpool::block_load {
+
+// Of the requests that fill a volume and read it back.
+inline constexpr uint64_t kScanRequestBytes = 64 * kKiB;
 
 enum class Operation { kRead, kWrite, kTrim, kWriteZeroes };
 
@@ -24,6 +28,10 @@ struct WorkloadOptions {
   double duration_s = 2;
   // Fills the volume first, compares every read, and reads the whole volume at the end. Costs much more CPU time.
   bool is_verified = false;
+
+  [[nodiscard]] uint64_t get_max_request_bytes() const {
+    return std::max<uint64_t>(request_bytes, is_verified ? kScanRequestBytes : 0);
+  }
 };
 
 struct Request {

@@ -8,6 +8,7 @@
 #include "base/export_name.h"
 #include "base/names.h"
 #include "base/quantity.h"
+#include "vhost/attachment.h"
 
 namespace fedpool::cli {
 namespace {
@@ -35,6 +36,16 @@ Result<Value> parse_list(const std::string& text, Status (*validate_item)(std::s
   if (items.empty()) return make_value_error(text, "is an empty list");
   for (const std::string& item : items) FEDPOOL_RETURN_IF_ERROR(validate_item(item));
   return Value{.text = text, .items = items};
+}
+
+Result<Value> parse_attachments(const std::string& text) {
+  Value value{.text = text, .items = absl::StrSplit(text, ',')};
+  for (std::string& item : value.items) {
+    absl::StripAsciiWhitespace(&item);
+    const Status status = vhost::Attachment::parse(item).status();
+    if (!status.ok()) return make_value_error(item, "is invalid: " + get_message(status));
+  }
+  return value;
 }
 
 Result<Value> parse_qualified_name(const Parameter& parameter, const std::string& text) {
@@ -100,6 +111,8 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
       return Value{.text = stripped};
     case ValueType::kAddressList:
       return parse_list(stripped, validate_address);
+    case ValueType::kAttachmentList:
+      return parse_attachments(stripped);
     case ValueType::kChoice:
       return parse_choice(parameter, stripped);
     case ValueType::kCount:
@@ -133,6 +146,7 @@ std::string get_value_name(const Parameter& parameter) {
                                                             {ValueType::kHost, "HOST"},
                                                             {ValueType::kAddress, "HOST:PORT"},
                                                             {ValueType::kAddressList, "HOST:PORT[,...]"},
+                                                            {ValueType::kAttachmentList, "POOL/VOLUME[/ID]=PATH"},
                                                             {ValueType::kCount, "N"},
                                                             {ValueType::kPercent, "PERCENT"},
                                                             {ValueType::kSize, "SIZE"},

@@ -23,7 +23,8 @@ enum class ValueType {
   kHost,
   kAddress,
   kAddressList,
-  kChoice,  // One of the alternatives that Parameter::value_name separates with '|'.
+  kAttachmentList,  // "POOL/VOLUME[/ID]=PATH", separated by commas.
+  kChoice,          // One of the alternatives that Parameter::value_name separates with '|'.
   kCount,
   kPercent,
   kSize,

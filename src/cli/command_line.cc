@@ -26,7 +26,8 @@ void add_parameters(CLI::App& app, const std::vector<Parameter>& parameters, Set
     const auto store_text = [&settings, parameter](const std::string& text) {
       const auto [setting, is_new] = settings.emplace(parameter.name, Setting{text, parameter.name});
       if (is_new) return;
-      if (parameter.type != ValueType::kNameList && parameter.type != ValueType::kAddressList) {
+      if (parameter.type != ValueType::kAttachmentList && parameter.type != ValueType::kNameList &&
+          parameter.type != ValueType::kAddressList) {
         throw CLI::ArgumentMismatch(parameter.name + " is given more than once");
       }
       setting->second.text += "," + text;

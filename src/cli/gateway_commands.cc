@@ -35,7 +35,7 @@ CommandGroup make_gateway_commands() {
                        .help = "Name of the gateway, usually that of its host",
                        .is_required = true};
   return {"gateway",
-          "Serve volumes over NBD, and the dashboard, API and metrics over HTTP",
+          "Serve volumes over vhost-user and NBD, and the dashboard, API and metrics over HTTP",
           {make_gateway_run_command(),
            {.name = "credential",
             .summary = "Print a secret file that permits block I/O and queries, but no administration",

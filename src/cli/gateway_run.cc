@@ -1,6 +1,7 @@
 #include <csignal>
 #include <future>
 #include <list>
+#include <variant>
 
 #include "admin/http_api.h"
 #include "admin/previous_credential.h"
@@ -12,15 +13,17 @@
 #include "cli/peer_cache.h"
 #include "cli/service_manager.h"
 #include "cli/session.h"
+#include "cli/vhost_sockets.h"
+#include "cli/volume_router.h"
 #include "client/cluster_catalog.h"
-#include "nbd/export_router.h"
 #include "nbd/server.h"
 #include "runtime/thread_mailbox.h"
+#include "vhost/server.h"
 
 namespace fedpool::cli {
 namespace {
 
-using Mailbox = ThreadMailbox<nbd::TransferredConnection>;
+using Mailbox = ThreadMailbox<std::variant<nbd::TransferredConnection, vhost::SocketEvent>>;
 
 constexpr Duration kShutdownTimeout = 5s;
 
@@ -63,59 +66,100 @@ struct PoolLimits {
   std::shared_ptr<nbd::Usage> gateway_usage = std::make_shared<nbd::Usage>();
 };
 
-// The NBD server of one thread.
-struct NbdService {
-  NbdService(const Session& session, const PoolLimits& limits, nbd::RouteFunction route_export = nullptr)
-      : directory(session.runtime, session.endpoint, session.arguments.get_items("--join")),
+nbd::ServerOptions make_server_options(const Arguments& arguments, const PoolLimits& limits,
+                                       nbd::RouteFunction route_export = nullptr) {
+  return {.memory_limit_bytes = arguments.get_number("--memory-limit"),
+          .gateway_usage = limits.gateway_usage,
+          .usage_by_pool = limits.usage_by_pool,
+          .serial_poll_duration = arguments.get_duration("--serial-poll"),
+          .route_export = std::move(route_export)};
+}
+
+// The NBD and vhost-user servers of one thread.
+struct VolumeService {
+  VolumeService(const Session& session, const PoolLimits& limits, nbd::RouteFunction route_export = nullptr)
+      : runtime(session.runtime),
+        directory(runtime, session.endpoint, session.arguments.get_items("--join")),
         catalog(client::make_volume_catalog(
-            session.runtime, session.endpoint, directory,
+            runtime, session.endpoint, directory,
             {.budgets = limits.budgets, .requires_volume_id = session.arguments.is_enabled("--require-volume-id")})),
-        server(nbd::create_server(session.runtime, *catalog,
-                                  {.memory_limit_bytes = session.arguments.get_number("--memory-limit"),
-                                   .gateway_usage = limits.gateway_usage,
-                                   .usage_by_pool = limits.usage_by_pool,
-                                   .serial_poll_duration = session.arguments.get_duration("--serial-poll"),
-                                   .route_export = std::move(route_export)})) {
-    session.runtime.enable_clock_cache();
+        nbd_server(nbd::create_server(runtime, *catalog,
+                                      make_server_options(session.arguments, limits, std::move(route_export)))),
+        vhost_server(
+            std::make_unique<vhost::Server>(runtime, *catalog, make_server_options(session.arguments, limits))) {
+    runtime.enable_clock_cache();
   }
 
+  // Serves until SIGTERM.
+  Task<> serve_connections(Mailbox& mailbox) {
+    TaskScope adoption;
+    adoption.spawn(adopt_connections(mailbox));
+    co_await runtime.wait_for_termination_signal();
+    adoption.cancel_all();
+    vhost_server.reset();
+    co_await nbd_server->shut_down(kShutdownTimeout);
+  }
+
+  Task<> adopt_connections(Mailbox& mailbox) {
+    while (true) {
+      for (auto& message : co_await mailbox.receive_messages(runtime)) {
+        if (auto* event = std::get_if<vhost::SocketEvent>(&message)) {
+          vhost_server->handle_event(std::move(*event));
+        } else {
+          nbd_server->adopt_connection(std::get<nbd::TransferredConnection>(std::move(message)));
+        }
+        co_await sleep_for(runtime, 1us);  // Requests run between the connections of a burst.
+      }
+    }
+  }
+
+  LinuxRuntime& runtime;
   directory::DirectoryClient directory;
   std::unique_ptr<client::VolumeCatalog> catalog;
-  std::unique_ptr<nbd::Server> server;
+  std::unique_ptr<nbd::Server> nbd_server;
+  std::unique_ptr<vhost::Server> vhost_server;
 };
 
 Task<Status> serve_transferred_connections(Session session, const PoolLimits& limits, Mailbox& mailbox) {
-  const NbdService service(session, limits);
-  TaskScope adoption;
-  adoption.spawn([&]() -> Task<> {
-    while (true) {
-      for (auto& connection : co_await mailbox.receive_messages(session.runtime)) {
-        service.server->adopt_connection(std::move(connection));
-        co_await sleep_for(session.runtime, 1us);  // Requests run between the connections of a burst.
-      }
-    }
-  });
-  co_await session.runtime.wait_for_termination_signal();
-  adoption.cancel_all();
-  co_await service.server->shut_down(kShutdownTimeout);
+  VolumeService service(session, limits);
+  co_await service.serve_connections(mailbox);
   co_return absl::OkStatus();
+}
+
+// Returns the thread once its sockets listen, or the cause of its failure.
+Result<std::future<Status>> start_vhost_listeners(const Arguments& arguments, VolumeRouter& router,
+                                                  std::vector<Mailbox>& mailboxes) {
+  const auto deliver_event = [&router, &mailboxes](vhost::SocketEvent event) {
+    Mailbox& mailbox = mailboxes[router.get_thread_index(event.attachment->name)];
+    mailbox.send_message(std::move(event));
+  };
+  std::promise<bool> readiness;
+  std::future<bool> is_ready = readiness.get_future();
+  auto thread = std::async(std::launch::async, [&arguments, deliver_event, readiness = std::move(readiness)]() mutable {
+    Status status = run_vhost_listeners(arguments, deliver_event, [&] { readiness.set_value(true); });
+    if (!status.ok()) readiness.set_value(false);
+    return status;
+  });
+  if (!is_ready.get()) return thread.get();
+  return thread;
 }
 
 Task<Status> serve_volumes(Session session) {
   const Arguments& arguments = session.arguments;
-  Task<> termination = session.runtime.wait_for_termination_signal();
-  std::vector<Mailbox> mailboxes(arguments.get_number("--threads") - 1);
+  const Task<> termination = session.runtime.wait_for_termination_signal();  // Blocks the signals for all threads.
+  std::vector<Mailbox> mailboxes(arguments.get_number("--threads"));         // The last is this thread's.
   if (!std::ranges::all_of(mailboxes, &Mailbox::is_open))
     co_return absl::ErrnoToStatus(errno, "cannot create an eventfd");
-  std::vector<nbd::TransferFunction> destinations;
-  destinations.reserve(mailboxes.size() + 1);
-  for (Mailbox& mailbox : mailboxes) destinations.emplace_back(std::bind_front(&Mailbox::send_message, &mailbox));
-  destinations.emplace_back(nullptr);  // This thread.
+  VolumeRouter router(mailboxes.size());
   const PoolLimits limits;
-  const NbdService service(session, limits, nbd::ExportRouter(std::move(destinations)));
+  VolumeService service(session, limits, [&](const ExportName& name) -> nbd::TransferFunction {
+    Mailbox* const mailbox = &mailboxes[router.get_thread_index(name)];
+    if (mailbox == &mailboxes.back()) return nullptr;
+    return std::bind_front(&Mailbox::send_message, mailbox);
+  });
   for (const auto& [flag, prefix] : {std::pair("--nbd-listen", ""), std::pair("--nbd-socket", "unix:")}) {
     if (!arguments.contains(flag)) continue;
-    const Result<Address> address = service.server->listen(prefix + arguments.get_text(flag));
+    const Result<Address> address = service.nbd_server->listen(prefix + arguments.get_text(flag));
     if (!address.ok()) co_return address.status();
     log_info("serving NBD at {}", *address);
   }
@@ -124,8 +168,11 @@ Task<Status> serve_volumes(Session session) {
         grant_group_access(arguments.get_text("--nbd-socket"), arguments.get_text("--nbd-socket-group")));
   }
 
+  Result<std::future<Status>> listener_thread = start_vhost_listeners(arguments, router, mailboxes);
+  FEDPOOL_CO_RETURN_IF_ERROR(listener_thread.status());
   std::list<std::future<Status>> threads;
-  for (Mailbox& mailbox : mailboxes) {
+  threads.push_back(*std::move(listener_thread));
+  for (Mailbox& mailbox : std::span(mailboxes).first(mailboxes.size() - 1)) {
     threads.push_back(start_thread(
         session, [&limits, &mailbox](Session own) { return serve_transferred_connections(own, limits, mailbox); },
         make_gateway_identity(arguments)));
@@ -140,8 +187,7 @@ Task<Status> serve_volumes(Session session) {
 
   TaskScope tasks;
   tasks.spawn(follow_cluster_servers(session));
-  co_await termination;
-  co_await service.server->shut_down(kShutdownTimeout);
+  co_await service.serve_connections(mailboxes.back());
   Status status;
   for (std::future<Status>& thread : threads) status.Update(thread.get());
   co_return status;
@@ -151,8 +197,9 @@ Status run_gateway(const Arguments& given_arguments) {
   std::signal(SIGHUP, SIG_IGN);
   Arguments arguments = given_arguments;
   if (!arguments.contains("--nbd-socket") && !arguments.contains("--nbd-listen") &&
-      !arguments.contains("--http-listen")) {
-    return absl::InvalidArgumentError("missing --nbd-socket, --nbd-listen or --http-listen");
+      !arguments.contains("--http-listen") && !arguments.contains("--vhost-user") &&
+      !arguments.contains("--state-dir")) {
+    return absl::InvalidArgumentError("missing --nbd-socket, --nbd-listen, --vhost-user, --state-dir or --http-listen");
   }
   if (arguments.contains("--nbd-socket-group") && !arguments.contains("--nbd-socket")) {
     return absl::InvalidArgumentError("--nbd-socket-group requires --nbd-socket");
@@ -168,63 +215,69 @@ Status run_gateway(const Arguments& given_arguments) {
 }  // namespace
 
 Command make_gateway_run_command() {
-  return {
-      .name = "run",
-      .summary = "Serve volumes over NBD, and the dashboard over HTTP",
-      .details =
-          "Run one on each host that uses volumes; it stores only a cache of server addresses. Stays in the "
-          "foreground, logs to "
-          "standard error and stops cleanly on SIGTERM.",
-      .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
-      .parameters = {{.name = "--name",
-                      .type = ValueType::kName,
-                      .help = "Name of this gateway, unless its credential has one [default: HOSTNAME]"},
-                     {.name = "--nbd-socket",
-                      .type = ValueType::kPath,
-                      .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME/ID"},
-                     {.name = "--nbd-socket-group",
-                      .type = ValueType::kName,
-                      .help = "Let this group open the Unix socket too; the gateway's user must be a member",
-                      .value_name = "GROUP"},
-                     {.name = "--nbd-listen",
-                      .type = ValueType::kAddress,
-                      .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
-                     {.name = "--require-volume-id",
-                      .help =
-                          "Refuse the short export name POOL/VOLUME, which also matches a later volume of that name"},
-                     {.name = "--http-listen",
-                      .type = ValueType::kAddress,
-                      .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
-                              "token', and is not encrypted"},
-                     {.name = "--peer-cache",
-                      .type = ValueType::kPath,
-                      .help = "File of server addresses for a start at which no --join address answers [default: in "
-                              "~/.cache/fedpool, or /var/cache/fedpool for the service]"},
-                     {.name = "--threads",
-                      .type = ValueType::kCount,
-                      .help = "Threads for NBD; each volume is served by one [default: a quarter of the cores, 1 to 4]",
-                      .max_count = 256},
-                     {.name = "--io-threads",
-                      .type = ValueType::kCount,
-                      .help = "Further threads that send, receive and encrypt for each of those while large requests "
-                              "saturate it [default: a quarter of the cores, up to 4]",
-                      .max_count = 16,
-                      .allows_zero = true},
-                     {.name = "--memory-limit",
-                      .type = ValueType::kSize,
-                      .help = "Memory for the unanswered requests and unsent replies of all clients",
-                      .default_value = "1GiB"},
-                     {.name = "--serial-poll",
-                      .type = ValueType::kDuration,
-                      .help = "Poll for this long after each request of a client that sends one at a time, at "
-                              "intervals below half of this; 0 saves CPU time",
-                      .default_value = "2ms",
-                      .allows_zero = true},
-                     // Polling saves two wake-ups per request for clients with concurrent requests too. It is off
-                     // because it takes a core per busy volume from the tenants' host; turn it on if that host has
-                     // cores to spare (journal/polling.md).
-                     make_busy_poll_parameter("0")},
-      .run = run_gateway};
+  return {.name = "run",
+          .summary = "Serve volumes over vhost-user and NBD, and the dashboard over HTTP",
+          .details =
+              "Run one on each host that uses volumes; it stores only its attachments and a cache of server addresses. "
+              "Stays in the foreground, logs to standard error and stops cleanly on SIGTERM.",
+          .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
+          .parameters =
+              {{.name = "--name",
+                .type = ValueType::kName,
+                .help = "Name of this gateway, unless its credential has one [default: HOSTNAME]"},
+               {.name = "--nbd-socket",
+                .type = ValueType::kPath,
+                .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME/ID"},
+               {.name = "--nbd-socket-group",
+                .type = ValueType::kName,
+                .help = "Let this group open the Unix socket too; the gateway's user must be a member",
+                .value_name = "GROUP"},
+               {.name = "--nbd-listen",
+                .type = ValueType::kAddress,
+                .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
+               {.name = "--vhost-user",
+                .type = ValueType::kAttachmentList,
+                .help = "Serve a volume to a virtual machine on a vhost-user-blk socket (mode 0600); repeatable"},
+               {.name = "--vhost-user-group",
+                .type = ValueType::kName,
+                .help = "Let this group open the vhost-user sockets too; the gateway's user must be a member",
+                .value_name = "GROUP"},
+               make_state_directory_parameter(),
+               {.name = "--require-volume-id",
+                .help = "Refuse the short export name POOL/VOLUME, which also matches a later volume of that name"},
+               {.name = "--http-listen",
+                .type = ValueType::kAddress,
+                .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
+                        "token', and is not encrypted"},
+               {.name = "--peer-cache",
+                .type = ValueType::kPath,
+                .help = "File of server addresses for a start at which no --join address answers [default: in "
+                        "~/.cache/fedpool, or /var/cache/fedpool for the service]"},
+               {.name = "--threads",
+                .type = ValueType::kCount,
+                .help = "Threads for block I/O; each volume is served by one [default: a quarter of the cores, 1 to 4]",
+                .max_count = 256},
+               {.name = "--io-threads",
+                .type = ValueType::kCount,
+                .help = "Further threads that send, receive and encrypt for each of those while large requests "
+                        "saturate it [default: a quarter of the cores, up to 4]",
+                .max_count = 16,
+                .allows_zero = true},
+               {.name = "--memory-limit",
+                .type = ValueType::kSize,
+                .help = "Memory for the unanswered requests and unsent replies of all clients",
+                .default_value = "1GiB"},
+               {.name = "--serial-poll",
+                .type = ValueType::kDuration,
+                .help = "Poll for this long after each request of a client that sends one at a time, at "
+                        "intervals below half of this; 0 saves CPU time",
+                .default_value = "2ms",
+                .allows_zero = true},
+               // Polling saves two wake-ups per request for clients with concurrent requests too. It is off
+               // because it takes a core per busy volume from the tenants' host; turn it on if that host has
+               // cores to spare (journal/polling.md).
+               make_busy_poll_parameter("0")},
+          .run = run_gateway};
 }
 
 }  // namespace fedpool::cli

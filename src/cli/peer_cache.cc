@@ -23,16 +23,9 @@ constexpr Duration kPollInterval = 5s;
 // Each set of join addresses has its own default file, so that clusters do not share one.
 Path get_cache_path(const Arguments& arguments) {
   if (arguments.contains("--peer-cache")) return arguments.get_text("--peer-cache");
-  std::vector<Address> join_addresses = arguments.get_items("--join");
-  std::ranges::sort(join_addresses);
-  const std::string name =
-      fmt::format("peers-{:08x}", compute_crc32c(to_bytes(fmt::to_string(fmt::join(join_addresses, ",")))));
-  for (const auto& [variable, subdirectory] : {std::pair("CACHE_DIRECTORY", ""), std::pair("XDG_CACHE_HOME", "fedpool"),
-                                               std::pair("HOME", ".cache/fedpool")}) {
-    if (const char* value = getenv(variable); value != nullptr && *value != '\0')
-      return Path(value) / subdirectory / name;
-  }
-  return Path("/var/cache/fedpool") / name;
+  const std::optional directory =
+      find_directory({{"CACHE_DIRECTORY", ""}, {"XDG_CACHE_HOME", "fedpool"}, {"HOME", ".cache/fedpool"}});
+  return directory.value_or("/var/cache/fedpool") / ("peers-" + make_join_digest(arguments));
 }
 
 // Returns the addresses in the file, which has one per line.
@@ -52,6 +45,19 @@ void write_cache(const Path& path, const std::vector<Address>& addresses) {
 }
 
 }  // namespace
+
+std::optional<Path> find_directory(std::initializer_list<std::pair<const char*, const char*>> candidates) {
+  for (const auto& [variable, subdirectory] : candidates) {
+    if (const char* value = getenv(variable); value != nullptr && *value != '\0') return Path(value) / subdirectory;
+  }
+  return std::nullopt;
+}
+
+std::string make_join_digest(const Arguments& arguments) {
+  std::vector<Address> join_addresses = arguments.get_items("--join");
+  std::ranges::sort(join_addresses);
+  return fmt::format("{:08x}", compute_crc32c(to_bytes(fmt::to_string(fmt::join(join_addresses, ",")))));
+}
 
 Task<> follow_cluster_servers(Session session) {
   rpc::KnownServers& known_servers = *session.endpoint.get_known_servers();

@@ -1,6 +1,7 @@
 #include "base/quantity.h"
 #include "cli/commands.h"
 #include "cli/session.h"
+#include "cli/vhost_sockets.h"
 
 namespace fedpool::cli {
 namespace {
@@ -78,7 +79,8 @@ CommandGroup make_volume_commands() {
             .run = run_in_session<create_volume>},
            {.name = "resize",
             .summary = "Grow a volume",
-            .details = "An NBD client sees the new size when it reconnects. A volume cannot shrink.",
+            .details = "A guest on vhost-user sees the new size within seconds, and an NBD client when it reconnects. "
+                       "A volume cannot shrink.",
             .example = "db/disk --size 200GiB",
             .parameters = {export_name, size},
             .run = run_in_session<resize_volume>},
@@ -92,6 +94,8 @@ CommandGroup make_volume_commands() {
             .summary = "Show a volume and the gateways on which it is attached",
             .parameters = {export_name, make_json_parameter()},
             .run = run_in_session<show_volume>},
+           make_volume_attach_command(export_name),
+           make_volume_detach_command(export_name),
            {.name = "delete",
             .summary = "Delete a volume and its data",
             .details = "This cannot be undone. Refused while a gateway reports it as attached; a client that is "

@@ -56,7 +56,7 @@ void Connection::close_when_idle() {
 Task<> Connection::run_connection(bool requires_tls) {
   if (std::optional<Attachment> attachment = co_await run_handshake(requires_tls)) {
     const auto& route_export = context_.options.route_export;
-    const TransferFunction transfer = route_export ? route_export(attachment->name.to_string()) : nullptr;
+    const TransferFunction transfer = route_export ? route_export(attachment->name) : nullptr;
     co_await (transfer ? transfer_connection(*std::move(attachment), transfer)
                        : run_transmission(*std::move(attachment)));
   }

@@ -18,6 +18,6 @@ struct TransferredConnection {
 };
 
 using TransferFunction = std::function<void(TransferredConnection)>;
-using RouteFunction = std::function<TransferFunction(const std::string& export_name)>;
+using RouteFunction = std::function<TransferFunction(const ExportName&)>;
 
 }  // namespace fedpool::nbd

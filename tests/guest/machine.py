@@ -5,6 +5,7 @@ import shlex
 import shutil
 import socket
 import subprocess
+import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -71,6 +72,17 @@ class Guest:
     def resume_after_io_error(self) -> None:
         self._monitor.sendall(b"cont\n")
 
+    def run_monitor_command(self, command: str) -> str:
+        """Return the output, which ends with the error for a second, unknown command."""
+        marker = f"end-{time.monotonic_ns()}".encode()
+        self._monitor.sendall(command.encode() + b"\n" + marker + b"\n")
+        output = b""
+        while b"unknown command: '" + marker not in output:
+            data = self._monitor.recv(65536)
+            assert data, self._read_console()[-3000:]
+            output += data
+        return output.decode(errors="replace")
+
     def shut_down(self) -> None:
         assert self._process.stdin
         self._process.stdin.write(b"stop\n")
@@ -85,15 +97,26 @@ class Guest:
 
 @contextmanager
 def run_guest(initramfs: Path, console_log: Path, *disk_options: str) -> Iterator[Guest]:
-    """Yield a guest that has verified its disk. At the end, it loses power."""
+    """Yield a guest that has verified its NBD disk."""
+    with start_guest(
+        initramfs, console_log, *disk_options, "-device", find_documented_option("virtio-blk-pci,")
+    ) as guest:
+        guest.wait_for_output("verified", 1)
+        yield guest
+
+
+@contextmanager
+def start_guest(initramfs: Path, console_log: Path, *options: str) -> Iterator[Guest]:
+    """At the end, the guest loses power."""
     monitor, qemu_monitor = socket.socketpair()
+    monitor.settimeout(120)
     descriptor = qemu_monitor.fileno()
     command = [
         *shlex.split("qemu-system-x86_64 -accel tcg -m 256 -nodefaults -no-reboot -display none -serial stdio"),
         *("-kernel", str(find_kernel()), "-initrd", str(initramfs)),
         *("-chardev", f"socket,id=monitor,fd={descriptor}", "-mon", "monitor"),
         *("-append", "console=ttyS0 panic=-1 no_timer_check"),
-        *(*disk_options, "-device", find_documented_option("virtio-blk-pci,")),
+        *options,
     ]
     with (
         monitor,
@@ -105,7 +128,6 @@ def run_guest(initramfs: Path, console_log: Path, *disk_options: str) -> Iterato
     ):
         try:
             guest = Guest(process, monitor, console_log)
-            guest.wait_for_output("verified", 1)
             yield guest
             guest.check_kernel_messages()
         finally:

@@ -40,7 +40,7 @@ def test_kernel_device_survives_gateway_restarts(binary: Path, tmp_path: Path) -
 
 
 @contextmanager
-def run_domain(directory: Path, disk_xml: str) -> Iterator[list[str]]:
+def run_domain(directory: Path, domain_xml: str, device_xml: str = "") -> Iterator[list[str]]:
     """Start the domain "guest" under a private, embedded libvirt driver, and yield the virsh command for it."""
     (directory / "libvirt/etc").mkdir(parents=True)
     (directory / "libvirt/etc/qemu.conf").write_text('security_driver = "none"\nstdio_handler = "file"\n')
@@ -56,8 +56,8 @@ def run_domain(directory: Path, disk_xml: str) -> Iterator[list[str]]:
           </os>
           <features><acpi/></features>
           <on_reboot>destroy</on_reboot>
-          <devices><serial type='file'><source path='{directory}/console.log'/></serial></devices>
-          {disk_xml}
+          <devices><serial type='file'><source path='{directory}/console.log'/></serial>{device_xml}</devices>
+          {domain_xml}
         </domain>""")
     # As root, the driver needs the accounts of the system daemon.
     as_nobody = ["env", f"HOME={directory}", "unshare", "--map-user=nobody", "--map-group=nogroup"]
@@ -69,28 +69,29 @@ def run_domain(directory: Path, disk_xml: str) -> Iterator[list[str]]:
         subprocess.run([*virsh, "destroy", "guest"], check=False)
 
 
+def wait_for_commits(console_log: Path) -> None:
+    line_count = console_log.read_text().count("committed_count")
+    wait_until(lambda: console_log.read_text().count("committed_count") > line_count + 2, "further commits")
+
+
 def test_libvirt_guest_survives_gateway_restarts_and_sees_a_grown_volume(binary: Path, tmp_path: Path) -> None:
     console_log = tmp_path / "console.log"
-
-    def wait_for_commits() -> None:
-        line_count = console_log.read_text().count("committed_count")
-        wait_until(lambda: console_log.read_text().count("committed_count") > line_count + 2, "further commits")
 
     with run_local_cluster(binary, 4, 4, "--uncapped", "--capacity=512MiB") as cluster:
         import_file_system(tmp_path, cluster.create_volume("db", f"{VOLUME_MIB}MiB"))
         (disk_xml,) = re.findall(r"<commandline.*</commandline>", MANUAL, re.DOTALL)
         disk_xml = disk_xml.replace(DOCUMENTED_EXPORT, cluster.cli.run_json("volume", "show", "db/disk")["export"])
         with run_domain(tmp_path, disk_xml.replace("/run/fedpool/nbd.sock", str(cluster.nbd_socket))) as virsh:
-            wait_for_commits()
+            wait_for_commits(console_log)
             size_bytes = 2 * VOLUME_MIB << 20
             cluster.cli.run("pool", "set", "db", f"--capacity={size_bytes}B")
             cluster.cli.run("volume", "resize", "db/disk", f"--size={size_bytes}B")
             for signal_number in (signal.SIGKILL, signal.SIGTERM):
-                wait_for_commits()
+                wait_for_commits(console_log)
                 cluster.kill_processes("gateway", signal_number=signal_number)
                 cluster.start_processes()
             for command in re.findall(r"^virsh (.*)", MANUAL, re.MULTILINE):
                 run_client(*virsh, *shlex.split(command.replace(str(200 << 30), str(size_bytes)), comments=True))
             wait_for_log_text(console_log, f"new size: {size_bytes // 512} 512-byte")
-            wait_for_commits()
+            wait_for_commits(console_log)
     assert not re.findall(r".*(?:I/O error|EXT4-fs error).*", console_log.read_text())

@@ -24,7 +24,8 @@ class Cli:
         self.environment = {name: value for name, value in os.environ.items() if not name.startswith("FEDPOOL_")}
         self.environment["FEDPOOL_CONFIG"] = os.devnull
         self.environment["FEDPOOL_HOST_RECORD_DIR"] = get_host_record_directory()
-        self.environment["XDG_CACHE_HOME"] = self.environment["FEDPOOL_HOST_RECORD_DIR"]
+        for name in ("XDG_CACHE_HOME", "XDG_STATE_HOME"):
+            self.environment[name] = self.environment["FEDPOOL_HOST_RECORD_DIR"]
         if join:
             self.environment["FEDPOOL_JOIN"] = join
         if secret_file:

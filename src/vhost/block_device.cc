@@ -1,0 +1,253 @@
+#include "vhost/block_device.h"
+
+#include <array>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+
+namespace fedpool::vhost {
+namespace {
+
+using Operation = BlockRequest::Operation;
+
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kSizeCheckInterval = 2s;
+// Requests start only if the connection was open this recently. Each check costs a system call.
+constexpr Duration kMaxOpenCheckAge = 1ms;
+// A larger request runs in consecutive parts.
+constexpr uint64_t kMaxPartBytes = 2 * kMiB;
+// Estimates of the coroutine frames of a request, and of the cost of a descriptor.
+constexpr uint64_t kRequestStateBytes = 4 * kKiB;
+constexpr uint64_t kDescriptorBytes = 32;
+// Zeroing has no payload, but keeps the state of a write for each shard that it covers.
+constexpr uint64_t kZeroingBytesPerStateByte = 256;
+// After requests of this total charge, the event loop handles the input of the other volumes.
+constexpr uint64_t kStepBudgetBytes = 2 * kMiB;
+
+bool is_transient(const Status& status) {
+  return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) || absl::IsResourceExhausted(status) ||
+         absl::IsAborted(status);
+}
+
+Status make_memory_error() {
+  return absl::InvalidArgumentError("the front end has truncated a memory file, or its dirty log is too small");
+}
+
+}  // namespace
+
+BlockDevice::Queue::Queue(BlockDevice& device, uint32_t index, Virtqueue ring)
+    : index(index),
+      ring(std::move(ring)),
+      interrupt_timer(device.runtime_, [this, &device] { device.send_interrupt(*this); }) {}
+
+BlockDevice::BlockDevice(Runtime& runtime, client::VolumeCatalog& catalog, ExportName name,
+                         const nbd::ServerOptions& options, GuestMemory& memory, DeviceTransport& transport)
+    : runtime_(runtime),
+      catalog_(catalog),
+      name_(std::move(name)),
+      options_(options),
+      memory_(memory),
+      transport_(transport),
+      pool_usage_(options.usage_by_pool.acquire_value(name_.pool_name)),
+      memory_account_(options.memory_limit_bytes, *options.gateway_usage, *pool_usage_) {
+  tasks_.spawn(watch_volume());
+}
+
+BlockDevice::~BlockDevice() {
+  tasks_.cancel_all();
+  if (volume_ && !keeps_attachment_) volume_->remove_connection();
+}
+
+void BlockDevice::fail(const Status& cause) {
+  if (!std::exchange(has_failed_, true)) transport_.close_connection(cause);
+}
+
+Task<> BlockDevice::watch_volume() {
+  Result<std::shared_ptr<client::Volume>> volume;
+  // The first delay lets the transport finish its construction.
+  for (Duration delay = 1us; !volume.ok(); delay = kRetryDelay) {
+    co_await sleep_for(runtime_, delay);
+    volume = co_await catalog_.open_volume(name_);
+    if (!volume.ok() && !is_transient(volume.status())) co_return fail(volume.status());
+  }
+  volume_ = *std::move(volume);
+  name_.unique_id = volume_->get_unique_id();
+  volume_->add_connection();
+  co_await volume_->wait_for_attachment_report();
+  if (const Status status = transport_.check_volume_id(name_.unique_id); !status.ok()) co_return fail(status);
+  is_ready_ = true;
+  changed_.notify_all();
+  start_requests();
+  while (true) {
+    transport_.handle_size_check();
+    // The volumes of a pool share one lookup, because they share the tick. A lookup grows the open volume.
+    co_await sleep_until(runtime_, runtime_.get_next_tick(kSizeCheckInterval));
+    (co_await catalog_.open_volume(name_)).IgnoreError();
+  }
+}
+
+Task<> BlockDevice::wait_for_volume() {
+  while (!is_ready_) co_await changed_.wait();
+}
+
+Status BlockDevice::start_queue(const RingAddresses& addresses, uint16_t size, bool has_event_index) {
+  Virtqueue ring(memory_, size, has_event_index);
+  FEDPOOL_RETURN_IF_ERROR(ring.map_rings(addresses));
+  ring.recover_chains();
+  queues_.try_emplace(addresses.index, *this, addresses.index, std::move(ring));
+  transport_.send_interrupt(addresses.index);  // An earlier gateway may have ended between a completion and its signal.
+  handle_kick(addresses.index);
+  return absl::OkStatus();
+}
+
+void BlockDevice::set_queue_enabled(uint32_t index, bool is_enabled) {
+  queues_.at(index).is_enabled = is_enabled;
+  handle_kick(index);
+}
+
+Task<uint16_t> BlockDevice::stop_queue(uint32_t index) {
+  Queue& queue = queues_.at(index);
+  queue.is_enabled = false;
+  while (queue.request_count > 0 || queue.has_request()) co_await changed_.wait();
+  send_interrupt(queue);
+  const uint16_t next_index = queue.ring.get_next_available_index();
+  std::erase(scheduled_queues_, &queue);
+  queues_.erase(index);
+  co_return next_index;
+}
+
+void BlockDevice::handle_kick(uint32_t index) {
+  const auto queue = queues_.find(index);
+  if (queue == queues_.end()) return;
+  if (!std::exchange(queue->second.is_scheduled, true)) scheduled_queues_.push_back(&queue->second);
+  if (!start_timer_.is_pending()) start_timer_.post();
+}
+
+void BlockDevice::start_requests() {
+  if (!is_ready_ || has_failed_) return;
+  if (const TimePoint now = runtime_.get_time(); now >= next_open_check_time_) {
+    next_open_check_time_ = now + kMaxOpenCheckAge;
+    if (transport_.is_disconnected()) return fail(absl::OkStatus());
+  }
+  for (uint64_t step_bytes = 0; !scheduled_queues_.empty() && !has_failed_;) {
+    if (step_bytes >= kStepBudgetBytes) return start_timer_.start_after(1us);
+    // The next completion resumes this loop.
+    if (request_count_ >= options_.max_in_flight_requests) return;
+    if (request_count_ > 0 && !memory_account_.can_add_bytes(kRequestStateBytes + kBlockBytes)) return;
+    Queue& queue = *scheduled_queues_.front();
+    scheduled_queues_.pop_front();
+    queue.is_scheduled = queue.has_request();
+    if (queue.is_scheduled) {
+      scheduled_queues_.push_back(&queue);
+      step_bytes += start_request(queue);
+    }
+    if (memory_.is_damaged()) fail(make_memory_error());
+  }
+}
+
+uint64_t BlockDevice::start_request(Queue& queue) {
+  Result<DescriptorChain> chain = queue.ring.take_chain();
+  if (!chain.ok()) {
+    break_queue(queue, chain.status());
+    return kRequestStateBytes;
+  }
+  BlockRequest request = parse_request(*std::move(chain), memory_, volume_->get_size_bytes());
+  const uint64_t scale = request.operation == Operation::kWriteZeroes ? kZeroingBytesPerStateByte : 1;
+  uint64_t buffer_bytes = std::min(request.length / scale, kMaxPartBytes);
+  uint64_t part_bytes = kMaxPartBytes;
+  if (!memory_account_.can_add_bytes(buffer_bytes)) {
+    part_bytes = memory_account_.get_guaranteed_bytes();
+    buffer_bytes = std::min(buffer_bytes, part_bytes);
+  }
+  const uint64_t charge_bytes = buffer_bytes + kRequestStateBytes + request.chain.descriptor_count * kDescriptorBytes;
+  const TimePoint now = runtime_.get_time();
+  if (serial_detector_.record_request(now, request_count_ > 0))
+    runtime_.poll_until(now + options_.serial_poll_duration);
+  ++request_count_;
+  ++queue.request_count;
+  memory_account_.set_held_bytes(request_bytes_ += charge_bytes, 0);
+  tasks_.spawn(run_request(queue, std::move(request), part_bytes * scale, charge_bytes));
+  return charge_bytes;
+}
+
+Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, uint64_t part_bytes, uint64_t charge_bytes) {
+  const uint64_t end = request.offset + request.length;
+  for (uint64_t offset = request.offset; offset < end && request.status == VIRTIO_BLK_S_OK && !has_failed_;) {
+    // Parts end at block boundaries, so that each block is updated atomically.
+    const uint64_t length = end - offset <= part_bytes ? end - offset : part_bytes - offset % kBlockBytes;
+    // The guest may change its buffer, so all replicas and checksums use this copy.
+    Buffer data = request.operation == Operation::kWrite ? Buffer::allocate(length) : Buffer();
+    bool is_copied = request.chain.readable.read_bytes(memory_, data);
+    Status status;
+    while (is_copied && !has_failed_) {
+      if (request.operation == Operation::kRead) {
+        const Result<client::BufferList> buffers = co_await volume_->read_buffers(offset, length);
+        status = buffers.status();
+        is_copied = !status.ok() || std::ranges::all_of(*buffers, [&](const Buffer& buffer) {
+          return !has_failed_ && request.chain.writable.write_bytes(memory_, buffer);
+        });
+      } else {
+        status = co_await (data.empty() ? volume_->write_zeroes(offset, length, transport_)
+                                        : volume_->write(offset, data, transport_));
+      }
+      if (status.ok() || !should_retry(request, status)) break;
+      co_await sleep_for(runtime_, kRetryDelay);
+    }
+    if (!is_copied || !status.ok()) request.status = VIRTIO_BLK_S_IOERR;
+    offset += length;
+    // A part may complete at once, and must not keep the event loop from the other volumes.
+    if (offset < end) co_await sleep_for(runtime_, 1us);
+  }
+  if (!has_failed_) finish_request(queue, request);
+  --request_count_;
+  memory_account_.set_held_bytes(request_bytes_ -= charge_bytes, 0);
+  if (--queue.request_count == 0) changed_.notify_all();
+  if (!scheduled_queues_.empty() && !start_timer_.is_pending()) start_timer_.start_after(1us);
+}
+
+bool BlockDevice::should_retry(const BlockRequest& request, const Status& status) {
+  if (transport_.is_disconnected()) fail(absl::OkStatus());
+  if (has_failed_) return false;
+  if (error_log_.try_acquire(runtime_.get_time())) {
+    log_warning("{} a vhost-user request to export={} at offset={}: {}", is_transient(status) ? "retrying" : "failing",
+                name_.to_string(), request.offset, get_message(status));
+  }
+  return is_transient(status);
+}
+
+void BlockDevice::finish_request(Queue& queue, BlockRequest& request) {
+  uint64_t written_bytes = request.operation == Operation::kRead ? request.length : 0;
+  if (request.operation == Operation::kGetId) {
+    // The end of a longer ID distinguishes the volumes of a pool.
+    std::array<uint8_t, VIRTIO_BLK_ID_BYTES> id{};
+    std::ranges::copy(to_bytes(name_.unique_id).last(std::min(name_.unique_id.size(), id.size())), id.begin());
+    written_bytes = std::min<uint64_t>(id.size(), request.chain.writable.get_size_bytes());
+    if (!request.chain.writable.write_bytes(memory_, ByteSpan(id).first(written_bytes))) {
+      request.status = VIRTIO_BLK_S_IOERR;
+    }
+  }
+  if (!memory_.write_bytes(request.status_address, get_object_bytes(request.status))) {
+    return break_queue(queue, absl::InvalidArgumentError("the status byte of a request is outside the memory table"));
+  }
+  queue.ring.complete_chain(request.chain.head, (request.status == VIRTIO_BLK_S_OK ? written_bytes : 0) + 1);
+  if (!queue.interrupt_timer.is_pending()) queue.interrupt_timer.post();
+}
+
+void BlockDevice::break_queue(Queue& queue, const Status& cause) {
+  if (memory_.is_damaged()) return fail(make_memory_error());
+  if (error_log_.try_acquire(runtime_.get_time())) {
+    log_warning("queue_index={} of export={} stops until the guest resets the device: {}", queue.index,
+                name_.to_string(), get_message(cause));
+  }
+  queue.is_broken = true;
+  transport_.report_queue_error(queue.index);
+  changed_.notify_all();
+}
+
+void BlockDevice::send_interrupt(Queue& queue) {
+  if (has_failed_) return;
+  if (queue.ring.take_interrupt()) transport_.send_interrupt(queue.index);
+  if (memory_.is_damaged()) fail(make_memory_error());
+}
+
+}  // namespace fedpool::vhost

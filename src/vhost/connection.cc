@@ -1,0 +1,307 @@
+#include "vhost/connection.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+
+#include <bit>
+#include <filesystem>
+
+#include "runtime/linux/socket_stream.h"
+
+namespace fedpool::vhost {
+namespace {
+
+constexpr uint64_t kFeatures = kDeviceFeatures | kFeatureLogAll | kFeatureProtocol;
+constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolSharedLog | kProtocolReplyAck |
+                                       kProtocolBackendChannel | kProtocolConfig | kProtocolInflightRegion;
+// The rings record the requests in flight. The inflight region holds the volume's ID, padded with zeros.
+constexpr size_t kInflightRegionBytes = 64;
+
+Status make_message_error(const Message& message) {
+  return absl::InvalidArgumentError(
+      fmt::format("a message with type={} payload_bytes={} descriptor_count={} is invalid or not supported",
+                  to_number(message.header.type), message.payload.size(), message.descriptors.size()));
+}
+
+// Another kind of file might block the thread, or not support epoll.
+bool prepare_event(const FileDescriptor& event) {
+  std::error_code error;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", event.get()), error) == "anon_inode:[eventfd]" &&
+         fcntl(event.get(), F_SETFL, O_NONBLOCK) == 0;
+}
+
+void signal_event(const FileDescriptor& event) {
+  if (event.is_open()) eventfd_write(event.get(), 1);
+}
+
+}  // namespace
+
+Connection::Connection(EventLoop& loop, client::VolumeCatalog& catalog, const ExportName& name,
+                       const nbd::ServerOptions& options, FileDescriptor socket, std::function<void(Status)> destroy)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      destroy_timer_(loop, [this, destroy = std::move(destroy)] { destroy(close_cause_.value_or(Status())); }),
+      socket_watch_(
+          loop, socket_.get(),
+          [this](uint32_t events) { events == EPOLLIN ? readable_.notify_all() : device_.fail(absl::OkStatus()); }),
+      device_(loop, catalog, name, options, memory_, *this) {
+  socket_watch_.set_events(EPOLLIN | EPOLLRDHUP | EPOLLET);
+  tasks_.spawn(serve_messages());
+}
+
+bool Connection::is_disconnected() const { return close_cause_ || is_socket_peer_closed(socket_.get()); }
+
+void Connection::close_connection(const Status& cause) {
+  close_cause_ = cause;
+  destroy_timer_.post();
+}
+
+void Connection::send_interrupt(uint32_t queue_index) { signal_event(queues_.at(queue_index).call_event); }
+
+void Connection::report_queue_error(uint32_t queue_index) { signal_event(queues_.at(queue_index).error_event); }
+
+// The front end keeps the region while it reconnects, and the socket may by then belong to another volume.
+Status Connection::check_volume_id(const std::string& unique_id) {
+  if (!inflight_file_) return absl::OkStatus();
+  const std::span<uint8_t> region = inflight_file_->get_bytes();
+  std::string expected = unique_id;
+  expected.resize(region.size());
+  if (region.front() == 0) std::ranges::copy(expected, region.begin());
+  if (to_text(region) == expected) return absl::OkStatus();
+  return absl::FailedPreconditionError("the running guest has used another volume on this socket");
+}
+
+// QEMU reads no config when it reconnects, and ignores this message while its device is stopped. So it is repeated.
+void Connection::handle_size_check() {
+  const client::Volume* const volume = device_.get_volume();
+  const bool is_running =
+      std::ranges::any_of(queues_, [&](auto& entry) { return device_.is_queue_started(entry.first); });
+  if (backend_channel_.is_open() && is_running && volume->get_size_bytes() != reported_volume_bytes_) {
+    send_message(backend_channel_.get(), {kConfigChangeMessage}, {}).IgnoreError();
+  }
+}
+
+Task<> Connection::serve_messages() {
+  while (!close_cause_) {
+    Result<std::optional<Message>> message = reader_.receive_message(socket_.get());
+    if (message.ok() && !message->has_value()) {
+      co_await readable_.wait();
+      continue;
+    }
+    const Status status = message.ok() ? co_await handle_message(**message) : message.status();
+    if (!status.ok()) co_return device_.fail(absl::IsCancelled(status) ? absl::OkStatus() : status);
+    co_await sleep_for(loop_, 1us);  // The other volumes run between the messages of a burst.
+  }
+}
+
+// QEMU stops the whole guest while it waits for a reply, so only two kinds of message wait for the cluster.
+Task<Status> Connection::handle_message(Message& message) {
+  switch (message.header.type) {
+    case MessageType::kGetFeatures:
+      co_return send_reply(message, get_object_bytes(kFeatures));
+    case MessageType::kGetProtocolFeatures:
+      co_return send_reply(message, get_object_bytes(kProtocolFeatures));
+    case MessageType::kGetQueueCount:
+      co_return send_reply(message, get_object_bytes(uint64_t{kMaxQueueCount}));
+    case MessageType::kGetConfig:
+      co_await device_.wait_for_volume();
+      co_return send_config(message);
+    case MessageType::kGetRingBase:
+      co_return co_await stop_queue(message);
+    case MessageType::kGetInflightRegion:
+      co_return send_inflight_region(message);
+    case MessageType::kSetLogBase:
+      FEDPOOL_CO_RETURN_IF_ERROR(map_file_range(message, log_file_));
+      memory_.set_dirty_log(log_file_->get_bytes());
+      FEDPOOL_CO_RETURN_IF_ERROR(update_queues());
+      co_return send_reply(message, get_object_bytes(uint64_t{0}));
+    default:
+      Status status = apply_setting(message);
+      if (status.ok()) status = update_queues();
+      if ((message.header.flags & kFlagNeedsReply) != 0 && (protocol_features_ & kProtocolReplyAck) != 0) {
+        status.Update(send_reply(message, get_object_bytes(uint64_t{!status.ok()})));
+      }
+      co_return status;
+  }
+}
+
+Status Connection::apply_setting(Message& message) {
+  switch (message.header.type) {
+    case MessageType::kSetOwner:
+    case MessageType::kResetOwner:        // Deprecated.
+    case MessageType::kSetLogDescriptor:  // Its signal is optional.
+    case MessageType::kSetConfig:         // Only the cache mode is writable, and there is no cache.
+      return absl::OkStatus();
+    case MessageType::kSetFeatures:
+    case MessageType::kSetProtocolFeatures:
+      return set_features(message);
+    case MessageType::kSetMemoryTable:
+      return set_memory_table(message);
+    case MessageType::kSetRingSize:
+    case MessageType::kSetRingBase:
+    case MessageType::kSetRingEnable:
+      return set_ring_state(message);
+    case MessageType::kSetRingAddresses:
+      return set_ring_addresses(message);
+    case MessageType::kSetRingKick:
+    case MessageType::kSetRingCall:
+    case MessageType::kSetRingError:
+      return set_ring_event(message);
+    case MessageType::kSetBackendChannel:
+      if (message.descriptors.size() != 1) return make_message_error(message);
+      backend_channel_ = std::move(message.descriptors.front());
+      return absl::OkStatus();
+    case MessageType::kSetInflightRegion:
+      if (message.get_value<FileRange>().value_or(FileRange()).size_bytes != kInflightRegionBytes) {
+        return absl::FailedPreconditionError("the running guest has used another kind of back end on this socket");
+      }
+      FEDPOOL_RETURN_IF_ERROR(map_file_range(message, inflight_file_));
+      return device_.get_volume() ? check_volume_id(device_.get_volume()->get_unique_id()) : absl::OkStatus();
+    default:
+      return make_message_error(message);
+  }
+}
+
+Status Connection::send_reply(const Message& request, ByteSpan payload, std::span<const int> descriptors) {
+  return send_message(socket_.get(), {request.header.type, kVersion | kFlagReply}, payload, descriptors);
+}
+
+Status Connection::send_config(const Message& request) {
+  const std::optional header = request.get_value<ConfigHeader>();
+  if (!header || uint64_t{header->offset} + header->size_bytes > kMaxConfigBytes) return make_message_error(request);
+  reported_volume_bytes_ = device_.get_volume()->get_size_bytes();
+  virtio_blk_config config = make_device_config(reported_volume_bytes_);
+  std::string space(to_text(get_writable_bytes(config)));
+  space.resize(kMaxConfigBytes);
+  return send_reply(
+      request, to_bytes(request.payload.substr(0, sizeof(*header)) + space.substr(header->offset, header->size_bytes)));
+}
+
+Status Connection::send_inflight_region(const Message& request) {
+  if (!request.get_value<FileRange>()) return make_message_error(request);
+  const FileDescriptor file(memfd_create("fedpool-inflight", MFD_CLOEXEC));
+  if (!file.is_open() || ftruncate(file.get(), kInflightRegionBytes) != 0) {
+    return absl::ErrnoToStatus(errno, "cannot create the inflight region");
+  }
+  std::string payload = request.payload;
+  payload.replace(0, sizeof(FileRange), to_text(get_object_bytes(FileRange{.size_bytes = kInflightRegionBytes})));
+  return send_reply(request, to_bytes(payload), std::array{file.get()});
+}
+
+Task<Status> Connection::stop_queue(const Message& request) {
+  const std::optional state = request.get_value<RingState>();
+  if (!state || state->index >= kMaxQueueCount) co_return make_message_error(request);
+  QueueSettings& queue = queues_[state->index];
+  queue.kick_watch.reset();
+  if (device_.is_queue_started(state->index)) queue.base_index = co_await device_.stop_queue(state->index);
+  if (close_cause_) co_return absl::CancelledError("the requests were cancelled");
+  co_return send_reply(request, get_object_bytes(RingState{state->index, queue.base_index}));
+}
+
+// QEMU also passes on the guest's features that only QEMU implements, so unknown ones are no error.
+Status Connection::set_features(const Message& message) {
+  const std::optional features = message.get_value<uint64_t>();
+  if (!features) return make_message_error(message);
+  (message.header.type == MessageType::kSetFeatures ? features_ : protocol_features_) = *features;
+  if ((features_ & (1ULL << VIRTIO_F_RING_PACKED | 1ULL << VIRTIO_F_ACCESS_PLATFORM)) != 0) {
+    return absl::InvalidArgumentError(fmt::format("features={:#x} include packed rings or an IOMMU", features_));
+  }
+  memory_.set_logging((features_ & kFeatureLogAll) != 0);
+  return absl::OkStatus();
+}
+
+Status Connection::set_memory_table(const Message& message) {
+  const std::optional header = message.get_value<MemoryTableHeader>();
+  if (!header || header->region_count != message.descriptors.size()) return make_message_error(message);
+  std::vector<std::unique_ptr<MappedFile>> files;
+  std::vector<MemoryRegion> regions;
+  for (size_t index = 0; index < header->region_count; ++index) {
+    const auto region = message.get_value<RegionDescription>(sizeof(*header) + index * sizeof(RegionDescription));
+    if (!region || region->size_bytes > UINT64_MAX - region->guest_address) return make_message_error(message);
+    auto file =
+        MappedFile::create(message.descriptors[index].get(), {region->size_bytes, region->file_offset}, memory_);
+    FEDPOOL_RETURN_IF_ERROR(file.status());
+    regions.push_back(
+        {region->guest_address, region->front_end_address, files.emplace_back(*std::move(file))->get_bytes()});
+  }
+  memory_.set_regions(std::move(regions));
+  region_files_ = std::move(files);
+  return absl::OkStatus();
+}
+
+Status Connection::map_file_range(const Message& message, std::unique_ptr<MappedFile>& file) {
+  const std::optional range = message.get_value<FileRange>();
+  if (!range || message.descriptors.size() != 1) return make_message_error(message);
+  Result<std::unique_ptr<MappedFile>> mapped = MappedFile::create(message.descriptors.front().get(), *range, memory_);
+  if (mapped.ok()) file = *std::move(mapped);
+  return mapped.status();
+}
+
+Status Connection::set_ring_state(const Message& message) {
+  const std::optional state = message.get_value<RingState>();
+  if (!state || state->index >= kMaxQueueCount) return make_message_error(message);
+  QueueSettings& queue = queues_[state->index];
+  if (message.header.type == MessageType::kSetRingEnable) {
+    queue.is_enabled = state->value != 0;
+  } else if (device_.is_queue_started(state->index)) {
+    return absl::InvalidArgumentError(fmt::format("queue_index={} is reconfigured while it runs", state->index));
+  } else if (message.header.type == MessageType::kSetRingBase) {
+    queue.base_index =
+        state->value;  // A started queue takes it from the rings, because this value ignores requests in flight.
+  } else if (std::has_single_bit(state->value) && state->value <= kMaxQueueSize) {
+    queue.size = state->value;
+  } else {
+    return absl::InvalidArgumentError(
+        fmt::format("queue_size={} is no power of two up to {}", state->value, kMaxQueueSize));
+  }
+  return absl::OkStatus();
+}
+
+Status Connection::set_ring_addresses(const Message& message) {
+  const std::optional addresses = message.get_value<RingAddresses>();
+  if (!addresses || addresses->index >= kMaxQueueCount) return make_message_error(message);
+  queues_[addresses->index].addresses = addresses;
+  return absl::OkStatus();
+}
+
+Status Connection::set_ring_event(Message& message) {
+  const std::optional value = message.get_value<uint64_t>();
+  const bool is_kick = message.header.type == MessageType::kSetRingKick;
+  const bool has_event = is_kick || (value.value_or(0) & kFlagNoDescriptor) == 0;
+  if (!value || message.descriptors.size() != (has_event ? 1 : 0)) return make_message_error(message);
+  FileDescriptor event = has_event ? std::move(message.descriptors.front()) : FileDescriptor();
+  if (has_event && !prepare_event(event)) return absl::InvalidArgumentError("the descriptor of a ring is no eventfd");
+  const uint32_t index = *value % kMaxQueueCount;
+  QueueSettings& queue = queues_[index];
+  if (is_kick) {
+    queue.kick_watch.reset();
+    queue.kick_event = std::move(event);
+    // Each write to an eventfd is an edge, so the counter needs no read.
+    queue.kick_watch.emplace(loop_, queue.kick_event.get(), [this, index](uint32_t) { device_.handle_kick(index); })
+        .set_events(EPOLLIN | EPOLLET);
+  } else if (message.header.type == MessageType::kSetRingCall) {
+    queue.call_event = std::move(event);
+    if (device_.is_queue_started(index)) send_interrupt(index);
+  } else {
+    queue.error_event = std::move(event);
+  }
+  return absl::OkStatus();
+}
+
+Status Connection::update_queues() {
+  for (const auto& [index, queue] : queues_) {
+    const bool is_enabled = (queue.is_enabled || (features_ & kFeatureProtocol) == 0) && !memory_.lacks_dirty_log();
+    if (!queue.kick_watch || !queue.addresses || queue.size == 0) continue;
+    if (device_.is_queue_started(index)) {
+      FEDPOOL_RETURN_IF_ERROR(device_.remap_queue(*queue.addresses));
+      device_.set_queue_enabled(index, is_enabled);
+    } else if (is_enabled) {
+      FEDPOOL_RETURN_IF_ERROR(device_.start_queue(*queue.addresses, queue.size, (features_ & kFeatureEventIndex) != 0));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace fedpool::vhost

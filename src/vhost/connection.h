@@ -1,0 +1,75 @@
+#pragma once
+
+#include "runtime/linux/event_loop.h"
+#include "vhost/block_device.h"
+#include "vhost/mapped_file.h"
+#include "vhost/message.h"
+
+namespace fedpool::vhost {
+
+// One front end: turns its messages and file descriptors into calls of a BlockDevice. An invalid message closes it.
+class Connection final : private DeviceTransport {
+ public:
+  // `destroy` is called from the event loop when the connection has ended, with the cause or OK, and must destroy it.
+  Connection(EventLoop& loop, client::VolumeCatalog& catalog, const ExportName& name, const nbd::ServerOptions& options,
+             FileDescriptor socket, std::function<void(Status)> destroy);
+
+  [[nodiscard]] bool is_disconnected() const override;
+  void keep_attachment() { device_.keep_attachment(); }
+
+ private:
+  struct QueueSettings {
+    uint16_t size = 0;
+    uint16_t base_index = 0;
+    std::optional<RingAddresses> addresses;
+    bool is_enabled = false;
+    FileDescriptor kick_event;
+    FileDescriptor call_event;
+    FileDescriptor error_event;
+    std::optional<DescriptorWatch> kick_watch;  // Set from kSetRingKick until kGetRingBase.
+  };
+
+  void send_interrupt(uint32_t queue_index) override;
+  void report_queue_error(uint32_t queue_index) override;
+  Status check_volume_id(const std::string& unique_id) override;
+  void handle_size_check() override;
+  void close_connection(const Status& cause) override;
+
+  Task<> serve_messages();
+  Task<Status> handle_message(Message& message);
+  // For the messages without a reply of their own.
+  Status apply_setting(Message& message);
+  Status send_reply(const Message& request, ByteSpan payload, std::span<const int> descriptors = {});
+  Status send_config(const Message& request);
+  Status send_inflight_region(const Message& request);
+  Task<Status> stop_queue(const Message& request);
+  Status set_features(const Message& message);
+  Status set_memory_table(const Message& message);
+  Status map_file_range(const Message& message, std::unique_ptr<MappedFile>& file);
+  Status set_ring_state(const Message& message);
+  Status set_ring_addresses(const Message& message);
+  Status set_ring_event(Message& message);
+  // Starts, remaps, enables or disables each queue as its settings require.
+  Status update_queues();
+
+  EventLoop& loop_;
+  FileDescriptor socket_;  // It closes after the device has stopped.
+  FileDescriptor backend_channel_;
+  MessageReader reader_;
+  uint64_t features_ = 0;
+  uint64_t protocol_features_ = 0;
+  uint64_t reported_volume_bytes_ = 0;  // In the latest reply to kGetConfig.
+  GuestMemory memory_;
+  std::vector<std::unique_ptr<MappedFile>> region_files_;
+  std::unique_ptr<MappedFile> log_file_;
+  std::unique_ptr<MappedFile> inflight_file_;
+  std::map<uint32_t, QueueSettings> queues_;  // By index.
+  std::optional<Status> close_cause_;
+  Timer destroy_timer_;
+  Condition readable_{loop_};
+  DescriptorWatch socket_watch_;
+  BlockDevice device_;
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::vhost

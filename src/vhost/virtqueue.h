@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+
+#include "base/status.h"
+#include "vhost/protocol.h"
+#include "vhost/segment_list.h"
+
+namespace fedpool::vhost {
+
+struct DescriptorChain {
+  uint16_t head = 0;
+  size_t descriptor_count = 0;
+  SegmentList readable;
+  SegmentList writable;
+};
+
+// The device's side of a split virtqueue. It validates all that it reads from the guest, and performs no system calls.
+//
+// Invariant, also if the process is killed between any two stores: the used ring lists the chains in flight in its
+// entries from `idx` up to `avail_event`. The driver reads no entry beyond `idx`, and has consumed the former contents
+// of these. So the guest's memory alone tells a later gateway, on any host, what to resubmit (journal/vhost-user.md).
+class Virtqueue {
+ public:
+  // Requires that `size` is a power of two, up to kMaxQueueSize. Call map_rings() and then recover_chains() next.
+  Virtqueue(GuestMemory& memory, uint16_t size, bool has_event_index);
+
+  // Call it again after each change of the memory table. After a failure, no other method may be called.
+  Status map_rings(const RingAddresses& addresses);
+  // Continues where the previous device of these rings ended. take_chain() returns the chains in flight first.
+  void recover_chains();
+
+  [[nodiscard]] bool has_recovered_chain() const { return !recovered_heads_.empty(); }
+  // If this returns false, the driver kicks the queue for its next chain.
+  [[nodiscard]] bool has_chain();
+  // Requires has_chain(). Fails with kInvalidArgument if the driver has violated the protocol. A chain has at least one
+  // writable byte.
+  Result<DescriptorChain> take_chain();
+  // Requires that `head` is from take_chain(), and `written_bytes` is below 2 GiB.
+  void complete_chain(uint16_t head, uint32_t written_bytes);
+  // Whether the driver expects an interrupt for the completions since the previous call.
+  [[nodiscard]] bool take_interrupt();
+
+  [[nodiscard]] uint16_t get_next_available_index() const { return next_available_index_; }
+
+ private:
+  // The private copy of an entry in flight.
+  struct Entry {
+    uint16_t head = 0;
+    uint16_t available_index = 0;
+  };
+
+  Result<DescriptorChain> read_chain(uint16_t head) const;
+  [[nodiscard]] std::vector<Entry> read_entries() const;
+  void store_entry(uint16_t used_index, Entry entry);
+  void mark_used_ring_dirty();
+  [[nodiscard]] uint16_t get_slot(uint16_t index) const { return index & (size_ - 1); }
+  [[nodiscard]] uint16_t& get_available_event() const { return *reinterpret_cast<uint16_t*>(&used_->ring[size_]); }
+
+  GuestMemory& memory_;
+  uint16_t size_;
+  bool has_event_index_;
+  const vring_desc* descriptors_ = nullptr;
+  vring_avail* available_ = nullptr;
+  vring_used* used_ = nullptr;
+  std::optional<uint64_t> log_address_;
+
+  uint16_t known_available_index_ = 0;  // The driver's `idx` when it was last read.
+  uint16_t next_available_index_ = 0;
+  uint16_t used_index_ = 0;
+  uint16_t signaled_used_index_ = 0;
+  std::vector<Entry> entries_by_slot_;
+  std::vector<std::optional<uint16_t>> used_index_by_head_;  // Set for the chains in flight.
+  std::vector<uint16_t> recovered_heads_;                    // Oldest last.
+};
+
+}  // namespace fedpool::vhost

@@ -30,6 +30,7 @@ enum class ValueType {
   kSize,
   kByteRate,
   kDuration,
+  kWriteCost,  // See market::parse_write_cost().
 };
 
 struct Parameter {

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "shaper/write_cost.h"
+
 namespace fedpool::client {
 namespace {
 
@@ -18,18 +20,28 @@ constexpr double kWindowGrowthPerUnit = 0.1;
 }  // namespace
 
 void PoolBudget::set_target(const proto::PoolTarget& target) {
-  copies_ = target.copies();
-  const double write_fraction = target.write_percent() / 100.0;
-  units_per_second_ = std::max(1.0, target.iops() * (1 - write_fraction + write_fraction * copies_));
+  target_ = target;
+  set_write_surcharge(write_surcharge_);
 }
 
-std::optional<PoolBudget::Ticket> PoolBudget::try_admit_request(double io_units, bool is_write) {
+void PoolBudget::set_write_surcharge(double write_surcharge) {
+  if (shaper::is_valid_surcharge(write_surcharge)) write_surcharge_ = write_surcharge;
+  units_per_second_ = std::max(1.0, shaper::compute_target_iops(target_, write_surcharge_));
+}
+
+double PoolBudget::compute_cost(double io_units, bool is_write, uint64_t request_bytes) const {
+  if (!is_write) return io_units;
+  return io_units * target_.copies() * shaper::get_write_cost(write_surcharge_, std::max(kBlockBytes, request_bytes));
+}
+
+std::optional<PoolBudget::Ticket> PoolBudget::try_admit_request(double io_units, bool is_write,
+                                                                uint64_t request_bytes) {
   if (!waiting_reads_.empty() || !waiting_writes_.empty()) return std::nullopt;
-  return try_admit(compute_cost(io_units, is_write));
+  return try_admit(compute_cost(io_units, is_write, request_bytes));
 }
 
-Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write) {
-  const double cost = compute_cost(io_units, is_write);
+Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write, uint64_t request_bytes) {
+  const double cost = compute_cost(io_units, is_write, request_bytes);
   IntrusiveList<WaitingRequest>& queue = is_write ? waiting_writes_ : waiting_reads_;
   const IntrusiveList<WaitingRequest>& other_queue = is_write ? waiting_reads_ : waiting_writes_;
   WaitingRequest request(*this, queue);

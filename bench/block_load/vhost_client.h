@@ -1,7 +1,7 @@
 #pragma once
 
 #include "block_load/client.h"
-#include "block_load/queue_driver.h"
+#include "unit/vhost/queue_driver.h"
 #include "vhost/mapped_file.h"
 #include "vhost/message.h"
 
@@ -27,7 +27,7 @@ class VhostClient final : public Client {
   // Without verification, the payloads are copied only once per slot, as a guest does not copy them either.
   bool is_verified_;
   std::vector<bool> has_payload_by_slot_;
-  QueueDriver queue_;
+  vhost::QueueDriver queue_;
   FileDescriptor memory_file_;
   vhost::GuestMemory memory_;
   std::unique_ptr<vhost::MappedFile> mapping_;

@@ -23,6 +23,8 @@ class System:
     environment: dict[str, str] = field(default_factory=dict)
     uris: Sequence[str] = ()
     """Of the volumes, if the system serves NBD."""
+    vhost_uris: Sequence[str] = ()
+    """The same for vhost-user, in the form that block_load takes."""
 
 
 @dataclass(frozen=True)

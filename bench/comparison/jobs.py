@@ -25,6 +25,8 @@ class Job:
     request_rate: int = 0
     """Per volume and second, in an open loop. Zero is a closed loop."""
     uses_qemu: bool = False
+    uses_vhost_user: bool = False
+    """A system without it runs the job with its usual client."""
     topology: Topology = Topology()
 
     @property
@@ -50,13 +52,20 @@ def _make_jobs() -> dict[str, Job]:
         }
     for job in (Job("read", 8), Job("write", 8)):
         jobs[f"{job.operation}-1m"] = replace(job, volume_count=4, request_bytes=MIB, is_sequential=True)
-    return jobs | {
+    jobs |= {
         "write-512": Job("write", 128, request_bytes=512),
         "append-512": Job("write", 32, request_bytes=512, is_sequential=True),
         "write-unaligned": Job("write", 128, alignment_bytes=512),
         "trim": Job("trim", 128),
         "zero": Job("zero", 128),
     }
+    # The vhost-user job follows its NBD job, and so finds the stores in the same state.
+    all_jobs = {}
+    for name, job in jobs.items():
+        all_jobs[name] = job
+        if name.endswith(("-volume", "-volumes", "-qd1", "-sparse", "-20-servers", "-1m", "trim")):
+            all_jobs[f"{name}-vhost"] = replace(job, uses_vhost_user=True)
+    return all_jobs
 
 
 JOBS = _make_jobs()

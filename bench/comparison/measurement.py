@@ -104,7 +104,7 @@ class Runner:
             *(["--sequential"] if job.is_sequential else []),
             *(["--single-pass"] if job.discards_data else []),
             *flags,
-            *system.uris[: job.volume_count],
+            *(system.vhost_uris if job.uses_vhost_user and system.vhost_uris else system.uris)[: job.volume_count],
         )
 
     def _run_qemu(self, system: fio.System, job: Job) -> JsonObject:

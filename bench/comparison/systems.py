@@ -4,6 +4,7 @@ import os
 import subprocess
 from collections.abc import Sequence
 from contextlib import ExitStack
+from dataclasses import replace
 from pathlib import Path
 
 from comparison.fio import COPY_COUNT, DEVICE_GIB, VOLUME_COUNT, VOLUME_MIB, System
@@ -87,7 +88,13 @@ def start_fedpool(
     data_mib = VOLUME_COUNT * VOLUME_MIB * topology.copy_count // topology.server_count
     cluster.start_servers(f"--capacity={data_mib * 100 // fill_percent}MiB", "--allocation=zeroed")
     export_names = cluster.create_volumes("bench", VOLUME_COUNT, VOLUME_MIB, topology.copy_count)
-    return cluster.describe_volumes([make_nbd_uri(socket_path, name) for name in export_names])
+    system = cluster.describe_volumes([make_nbd_uri(socket_path, name) for name in export_names])
+    if "--vhost-user" not in cluster.cli.run("gateway", "run", "--help"):
+        return system
+    paths = [directory / f"vhost-{index}.sock" for index in range(VOLUME_COUNT)]
+    for name, path in zip(export_names, paths, strict=True):
+        cluster.cli.run("volume", "attach", name, f"--vhost-user={path}")
+    return replace(system, vhost_uris=[f"vhost-user:{path}" for path in paths])
 
 
 def start_peer(stack: ExitStack, directory: Path, script: Path) -> System:

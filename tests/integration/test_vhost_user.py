@@ -20,7 +20,7 @@ import pytest
 from harness.load import make_nbd_uri
 from harness.local_cluster import LocalCluster, run_local_cluster
 from harness.nbd_clients import run_client
-from harness.vhost_front_end import (
+from integration.vhost_front_end import (
     DATA_ADDRESS,
     FEATURE_LOG_ALL,
     FEATURES,

@@ -9,7 +9,7 @@
 #include "base/units.h"
 #include "vhost/protocol.h"
 
-namespace fedpool::block_load {
+namespace fedpool::vhost {
 
 // The guest's side of one virtio-blk queue with an event index, for benchmarks and tests. Each request uses one of a
 // fixed set of slots. Guest and front end addresses are offsets in the memory. Performs no system calls.
@@ -28,8 +28,8 @@ class QueueDriver {
   void set_memory(uint8_t* memory) { memory_ = memory; }
   [[nodiscard]] uint16_t get_size() const { return size_; }
   [[nodiscard]] uint64_t get_end_address() const { return data_address_ + size_ * data_bytes_; }
-  [[nodiscard]] vhost::RingAddresses get_ring_addresses(uint32_t queue_index = 0) const {
-    return {queue_index, vhost::kRingFlagLog, descriptor_address_, used_address_, available_address_, used_address_};
+  [[nodiscard]] RingAddresses get_ring_addresses(uint32_t queue_index = 0) const {
+    return {queue_index, kRingFlagLog, descriptor_address_, used_address_, available_address_, used_address_};
   }
   [[nodiscard]] std::span<uint8_t> get_data(uint16_t slot_index, uint64_t length) const {
     return {memory_ + data_address_ + slot_index * data_bytes_, length};
@@ -51,8 +51,8 @@ class QueueDriver {
                         has_range ? vring_desc{address + offsetof(Slot, range), sizeof(Slot::range), data_flags, 2}
                                   : vring_desc{data_address_ + slot_index * data_bytes_, length, data_flags, 2},
                         {address + offsetof(Slot, status), 1, VRING_DESC_F_WRITE, 0}},
-        .header = {type, 0, offset / vhost::kSectorBytes},
-        .range = {offset / vhost::kSectorBytes, static_cast<uint32_t>(length / vhost::kSectorBytes), 0}};
+        .header = {type, 0, offset / kSectorBytes},
+        .range = {offset / kSectorBytes, static_cast<uint32_t>(length / kSectorBytes), 0}};
     reinterpret_cast<vring_desc*>(memory_ + descriptor_address_)[slot_index] = {address, sizeof(Slot::descriptors),
                                                                                 VRING_DESC_F_INDIRECT, 0};
     get_available_ring().ring[available_index_++ % size_] = slot_index;
@@ -99,4 +99,4 @@ class QueueDriver {
   uint16_t used_index_ = 0;
 };
 
-}  // namespace fedpool::block_load
+}  // namespace fedpool::vhost

@@ -20,7 +20,8 @@ import pytest
 from harness.load import make_nbd_uri
 from harness.local_cluster import LocalCluster, run_local_cluster
 from harness.nbd_clients import run_client
-from integration.vhost_front_end import (
+from harness.waiting import wait_until
+from vhost_front_end import (
     DATA_ADDRESS,
     FEATURE_LOG_ALL,
     FEATURES,
@@ -32,7 +33,6 @@ from integration.vhost_front_end import (
     Message,
     Request,
 )
-from harness.waiting import wait_until
 
 VOLUME_BYTES = 16 << 20
 STATUS_IO_ERROR, STATUS_UNSUPPORTED = 1, 2

@@ -172,6 +172,8 @@ class TlsHandshake final : private StreamHandler {
     // A server may ignore the key and present a certificate, which proves nothing here.
     if (SSL_session_reused(session_.get()) == 0)
       co_return absl::UnauthenticatedError("TLS handshake failed: the server did not use the pre-shared key");
+    if (SSL_SESSION_get_max_fragment_length(SSL_get_session(session_.get())) != TLSEXT_max_fragment_length_DISABLED)
+      co_return absl::FailedPreconditionError("TLS handshake failed: max_fragment_length is not supported");
     FEDPOOL_CHECK(client_secret_ && server_secret_, "OpenSSL has not reported both traffic secrets");
     const TlsSecrets secrets = SSL_is_server(session_.get()) != 0 ? TlsSecrets{*server_secret_, *client_secret_}
                                                                   : TlsSecrets{*client_secret_, *server_secret_};

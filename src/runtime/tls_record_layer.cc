@@ -26,6 +26,8 @@ using KeyUpdate = std::array<uint8_t, 5>;
 constexpr size_t kOverheadBytes = sizeof(RecordHeader) + 1 + AesGcm::kTagBytes;
 constexpr size_t kMaxRecordBytes = TlsRecordLayer::kMaxContentBytes + kOverheadBytes;
 constexpr size_t kMaxBatchBytes = 8 * TlsRecordLayer::kMaxContentBytes;
+// Each takes 27 bytes and about 5 us, so a peer could otherwise stall the event loop.
+constexpr size_t kMaxKeyUpdatesPerCall = 32;
 constexpr KeyUpdate kKeyUpdate{SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_NOT_REQUESTED};
 constexpr KeyUpdate kKeyUpdateRequest{SSL3_MT_KEY_UPDATE, 0, 0, 1, SSL_KEY_UPDATE_REQUESTED};
 
@@ -116,6 +118,7 @@ void TlsRecordLayer::seal_record(std::span<uint8_t> record, uint8_t content_type
 Buffer TlsRecordLayer::decrypt_records(ByteQueue& ciphertext) {
   Buffer plaintext;
   size_t plaintext_bytes = 0;
+  key_update_count_ = 0;
   while (!end_status_ && ciphertext.size() >= sizeof(RecordHeader)) {
     const auto header = ciphertext.peek_value<RecordHeader>();
     const size_t record_bytes = sizeof(header) + header.length;
@@ -166,6 +169,8 @@ void TlsRecordLayer::receive_handshake_bytes(ByteSpan content) {
   if (!to_text(kKeyUpdate).starts_with(handshake_bytes_) && handshake_bytes_ != to_text(kKeyUpdateRequest))
     return reject_input(SSL_AD_UNEXPECTED_MESSAGE, "a handshake message is no key update");
   if (handshake_bytes_.size() < sizeof(KeyUpdate)) return;
+  if (++key_update_count_ > kMaxKeyUpdatesPerCall)
+    return reject_input(SSL_AD_UNEXPECTED_MESSAGE, "too many key updates");
   is_update_requested_ |= std::exchange(handshake_bytes_, {}) == to_text(kKeyUpdateRequest);
   receiver_ = TrafficKey(receiver_.next_secret);
 }

@@ -70,6 +70,7 @@ class TlsRecordLayer {
   uint64_t records_per_key_;
   bool is_update_requested_ = false;
   std::string handshake_bytes_;  // The start of a key update that spans records.
+  size_t key_update_count_ = 0;  // In this call of decrypt_records().
   std::optional<Status> end_status_;
   uint8_t alert_description_ = 0;
 };

@@ -168,6 +168,18 @@ TEST_F(TlsStreamTest, TimeoutCoversTheKeyLookup) {
   EXPECT_THAT(server_status, has_error(StatusCode::kDeadlineExceeded));
 }
 
+TEST(TlsRecordLayer, RefusesAFloodOfKeyUpdates) {
+  TlsRecordLayer sender({}, /*records_per_key=*/1);
+  TlsRecordLayer receiver({}, kTlsRecordsPerKey);
+  ByteQueue ciphertext;
+  for (const size_t record_count : {30, 30, 1000}) {
+    ASSERT_FALSE(receiver.get_end_status());
+    for (size_t index = 0; index < record_count; ++index) ciphertext.push(sender.encrypt_byte(1, 0));
+    EXPECT_EQ(receiver.decrypt_records(ciphertext).size(), std::min<size_t>(record_count, 32));
+  }
+  EXPECT_THAT(receiver.get_end_status().value(), has_error(StatusCode::kUnavailable, "too many key updates"));
+}
+
 TEST(TlsIdentity, RefusesEveryTruncatedExtension) {
   const ByteSpan extension = to_bytes("\x00\x0a\x00\x04qemu"sv);
   EXPECT_EQ(parse_psk_identity(extension), "qemu");

@@ -20,6 +20,8 @@ constexpr uint64_t kDeviceBlocksPerCachedBlock = 14;
 // One more write-back runs concurrently for this many blocks above the target.
 constexpr size_t kExcessBlocksPerWriteBack = 16;
 constexpr size_t kMaxExcessBlocks = 512;
+// Commits wait once the log has this many blocks for each block of the free cells.
+constexpr size_t kBacklogFactor = 16;
 // Paced write-backs keep this part of the cache free for bursts.
 constexpr size_t kHeadroomDivisor = 4;
 // Up to this size, one request costs fewer I/O units than two.
@@ -79,8 +81,9 @@ void WriteBackController::move_blocks(std::span<const WriteBackCache::Block> blo
 }
 
 bool WriteBackController::is_backlogged() const {
-  return cache_.get_home_count() >= get_limit_blocks() + std::min(kMaxExcessBlocks, get_limit_blocks() / 8) &&
-         (urgent_count_ > 0 || reclaimer_.is_delayed_by_reads());
+  const size_t max_blocks = std::min(memory_blocks_ + std::min(kMaxExcessBlocks, memory_blocks_ / 8),
+                                     kBacklogFactor * allocator_.count_cell_blocks() + 2 * kCellBlocks);
+  return cache_.get_home_count() >= max_blocks && (urgent_count_ > 0 || reclaimer_.is_delayed_by_reads());
 }
 
 void WriteBackController::handle_write(const Change& change, std::vector<BlockRun>& freed_runs) {
@@ -126,7 +129,10 @@ void WriteBackController::start_write_backs() {
     FEDPOOL_COVER("store.retained_home_replaced");
     cache_.replace_awaited_homes(std::bind_front(&BlockAllocator::allocate_stray_run, &allocator_));
   }
-  for (auto eviction = get_urgent_eviction(); cache_.get_home_count() > 0 && prepare_write_back(eviction);
+  // More would only queue in the device, ahead of the tenants.
+  const size_t max_urgent_count = options_.profile.get_parallelism() + 1;
+  for (auto eviction = get_urgent_eviction();
+       cache_.get_home_count() > 0 && urgent_count_ < max_urgent_count && prepare_write_back(eviction);
        eviction = get_urgent_eviction()) {
     tasks_.spawn(run_write_back(eviction, urgent_count_, nullptr));
   }

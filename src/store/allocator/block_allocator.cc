@@ -74,6 +74,14 @@ bool BlockAllocator::may_strays_take_cells() const {
                               free_space_.get_free_block_count() >= kAmpleFreeShare * geometry_.data.block_count);
 }
 
+// On a full device that has more free cells than holes, the holes are mostly those of the log.
+TailAreas::StraySource BlockAllocator::get_stray_source() const {
+  if (!may_strays_take_cells()) return TailAreas::StraySource::kHoles;
+  const bool is_ample =
+      geometry_.data.block_count - index_.get_data_block_count() >= kAmpleFreeShare * geometry_.data.block_count;
+  return is_ample ? TailAreas::StraySource::kAny : TailAreas::StraySource::kCells;
+}
+
 bool BlockAllocator::reserve_cell(CellId cell_id) {
   if (count_cell_blocks() < kMinLogBlocks + std::min(geometry_.data.block_count / kMinLogDivisor, kMaxLogBlocks))
     return false;
@@ -83,7 +91,7 @@ bool BlockAllocator::reserve_cell(CellId cell_id) {
   const BlockAddress base = free_space_.take_prefix(*run, kCellBlocks).address;
   release_reservation(cell_id);
   if (reservations_.size() >= max_reservation_count_) sweep_reservation(/*is_forced=*/true);
-  reservations_[cell_id] = {base, std::bitset<kCellBlocks>().set()};
+  reservations_[cell_id] = {base, std::bitset<kCellBlocks>().set(), commit_count_};
   return true;
 }
 
@@ -94,11 +102,20 @@ void BlockAllocator::release_reservation(CellId cell_id) {
   }
 }
 
+bool BlockAllocator::is_abandoned(CellId cell_id, const Reservation& reservation) const {
+  const ObjectRange range{cell_id.first, {cell_id.second, cell_id.second + kCellBlocks}};
+  if (reservation.commit_count + kMaxCommitsInFlight >= commit_count_ || !index_.is_loaded(range)) return false;
+  bool has_data = false;
+  index_.visit_extents(range, [&](const StoredExtent& extent) { return !(has_data = extent.has_data()); });
+  return !has_data;
+}
+
 void BlockAllocator::sweep_reservation(bool is_forced) {
   if (reservations_.empty()) return;
-  const auto next = reservations_.upper_bound(swept_cell_id_);
-  swept_cell_id_ = (next == reservations_.end() ? reservations_.begin() : next)->first;
-  if (is_forced || !index_.get_objects().contains(swept_cell_id_.first)) release_reservation(swept_cell_id_);
+  auto next = reservations_.upper_bound(swept_cell_id_);
+  if (next == reservations_.end()) next = reservations_.begin();
+  swept_cell_id_ = next->first;
+  if (is_forced || is_abandoned(next->first, next->second)) release_reservation(swept_cell_id_);
 }
 
 std::optional<BlockAddress> BlockAllocator::find_reservation(CellId cell_id) const {
@@ -138,11 +155,11 @@ void BlockAllocator::close_stray_run() {
 }
 
 void BlockAllocator::allocate_runs(BlockUse use, uint64_t block_count, RunList& runs) {
-  if (use == BlockUse::kStray) {
+  if (use == BlockUse::kStray && get_stray_source() != TailAreas::StraySource::kCells) {
     return free_space_.take_fewest_runs(block_count, runs, SpaceKind::kHoles, !may_strays_take_cells());
   }
-  // A run of the log from the map would leave the rest of its cell unused.
-  while (block_count > 0 && (use == BlockUse::kLog || free_space_.get_cell_block_count() < block_count)) {
+  // A short run from the map would leave the rest of its cell unused.
+  while (block_count > 0 && (use != BlockUse::kCell || free_space_.get_cell_block_count() < block_count)) {
     const std::optional<BlockRun> run = tail_areas_.allocate_prefix(use, block_count);
     if (!run) break;
     runs.push_back(*run);
@@ -207,13 +224,14 @@ BlockAddress BlockAllocator::allocate_commit(std::span<const Segment> segments) 
   };
   const bool lacks_stray_runs =
       !inline_run && !may_strays_take_cells() && std::ranges::any_of(segments, is_stray_overwrite);
-  for (int count = 0; count < kYieldedReservations && (lacks_stray_runs || !has_spare_cell()); ++count)
-    sweep_reservation(lacks_stray_runs);
+  const int sweep_count = lacks_stray_runs || !has_spare_cell() ? kYieldedReservations : 1;
+  for (int count = 0; count < sweep_count; ++count) sweep_reservation(lacks_stray_runs);
+  ++commit_count_;
   return tail_address;
 }
 
 void BlockAllocator::renew_tail_areas() {
-  if (options_.uses_inline_tails) tail_areas_.renew_areas(may_strays_take_cells());
+  if (options_.uses_inline_tails) tail_areas_.renew_areas(get_stray_source());
 }
 
 }  // namespace fedpool::store

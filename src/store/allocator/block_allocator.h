@@ -64,11 +64,14 @@ class BlockAllocator {
   struct Reservation {
     BlockAddress base;
     std::bitset<kCellBlocks> is_vacant;
+    uint64_t commit_count;  // At its creation.
   };
 
   [[nodiscard]] bool may_strays_take_cells() const;
+  [[nodiscard]] TailAreas::StraySource get_stray_source() const;
+  [[nodiscard]] bool is_abandoned(CellId cell_id, const Reservation& reservation) const;
   void close_stray_run();
-  // Releases the next reservation in cyclic order if its object is gone, or if `is_forced`.
+  // Releases the next reservation in cyclic order if its cell has no data, or if `is_forced`.
   void sweep_reservation(bool is_forced);
   // Allocates the last blocks of `block_count` in a tail area, if that saves a request.
   std::optional<BlockRun> allocate_inline_run(BlockUse use, uint64_t block_count);
@@ -83,6 +86,7 @@ class BlockAllocator {
   TailAreas tail_areas_;
   absl::btree_map<CellId, Reservation> reservations_;
   CellId swept_cell_id_;
+  uint64_t commit_count_ = 0;
   BlockRun open_stray_run_;  // The remainder of the cells from which allocate_stray_run() takes.
 };
 

@@ -46,14 +46,20 @@ BlockAddress WritePlanner::place_commit(std::span<Change> changes, uint64_t bloc
   return segments_.empty() ? kNoAddress : allocator_.allocate_commit(segments_);
 }
 
-BlockAddress WritePlanner::find_base(const CellLayout& layout, bool is_new_data) {
+// The scattered writes to a standby would otherwise soon leave the log no cells.
+bool WritePlanner::may_reserve_sparse_cell() const {
+  const uint64_t unused_blocks = allocator_.get_data_space().get_region().block_count - index_.get_data_block_count();
+  return !write_back_.does_log_overwrites() || 2 * allocator_.count_cell_blocks() > unused_blocks;
+}
+
+BlockAddress WritePlanner::find_base(const CellLayout& layout, bool may_reserve) {
   const CellId cell_id{layout.object_id, layout.blocks.begin};
   if (!may_take_blocks_) return kNoAddress;
   if (const std::optional<BlockAddress> base = allocator_.find_reservation(cell_id)) return *base;
   if (layout.is_dense() || (layout.has_home() && allocator_.get_data_space().is_cell_start(layout.base))) {
     return layout.has_home() ? layout.base : kNoAddress;
   }
-  const bool is_reserved = is_new_data && allocator_.reserve_cell(cell_id);
+  const bool is_reserved = may_reserve && allocator_.reserve_cell(cell_id);
   return is_reserved ? *allocator_.find_reservation(cell_id) : kNoAddress;
 }
 
@@ -74,8 +80,11 @@ std::optional<Segment> WritePlanner::plan_segment(Change& change, BlockRange blo
   const bool keeps_cell = is_overwrite ? write_back_.does_log_overwrites() : write_back_.does_place_new_data();
   if (!keeps_cell || !index_.is_loaded({write.object_id, blocks})) return std::nullopt;
 
+  const bool is_long = to_byte_count(adjacent_blocks.size()) >= kIoUnitBytes;
+  // A copy from a peer soon fills its cell.
+  const bool is_copy = is_long && write.priority == WritePriority::kRecovery;
   const CellLayout layout(index_, write_back_.get_cache(), {write.object_id, blocks});
-  const BlockAddress base = find_base(layout, !is_overwrite);
+  const BlockAddress base = find_base(layout, !is_overwrite && (is_copy || may_reserve_sparse_cell()));
   std::bitset<kCellBlocks> is_vacant;
   std::optional<BlockAddress> common_base;
   for (uint64_t index = blocks.begin; index < blocks.end; ++index) {
@@ -91,7 +100,6 @@ std::optional<Segment> WritePlanner::plan_segment(Change& change, BlockRange blo
   // Without free cells the log takes holes, and then pays only if it keeps a cell contiguous.
   const bool has_log = allocator_.count_cell_blocks() >= kCellBlocks;
   const bool may_log = write_back_.may_log() && (has_log || layout.has_home());
-  const bool is_long = to_byte_count(adjacent_blocks.size()) >= kIoUnitBytes;
   const bool is_direct = (is_long || !may_log) && is_vacant.count() == blocks.size();
   if (!is_direct && !may_log) return std::nullopt;
 

@@ -28,8 +28,9 @@ class WritePlanner {
   // `adjacent_blocks` are those of all writes that continue each other, and include `blocks`. Returns nullopt for
   // strays.
   std::optional<Segment> plan_segment(Change& change, BlockRange blocks, BlockRange adjacent_blocks);
+  [[nodiscard]] bool may_reserve_sparse_cell() const;
   // Returns the device cell whose vacant blocks `layout` may take, or kNoAddress.
-  BlockAddress find_base(const CellLayout& layout, bool is_new_data);
+  BlockAddress find_base(const CellLayout& layout, bool may_reserve);
 
   const BlockIndex& index_;
   BlockAllocator& allocator_;

@@ -120,6 +120,17 @@ void TailAreas::add_cell_areas(BlockUse use) {
   }
 }
 
+void TailAreas::add_short_cell_areas() {
+  const auto is_long = [](const Area& area) {
+    return area.use == BlockUse::kStray && area.run.block_count >= kCellBlocks / 2;
+  };
+  while (std::cmp_less(std::ranges::count_if(areas_, is_long), kMinCellAreas / 2) && areas_.size() < kMaxTailAreas) {
+    std::optional<BlockRun> run = free_space_.find_shortest_run(SpaceKind::kCells, kCellBlocks);
+    if (!run) break;
+    add_area(run->remove_prefix(2 * kCellBlocks), BlockUse::kStray);
+  }
+}
+
 void TailAreas::add_stray_areas(bool may_take_cells) {
   std::array<size_t, kStrayClasses.size()> counts{};
   const size_t available_count =
@@ -141,13 +152,15 @@ void TailAreas::add_stray_areas(bool may_take_cells) {
   }
 }
 
-void TailAreas::renew_areas(bool may_strays_take_cells) {
+void TailAreas::renew_areas(StraySource stray_source) {
   release_areas(
       [&](const Area& area) { return !is_recent(area.use) || area.run.block_count < get_min_area_blocks(area.use); });
   for (const BlockUse use : {BlockUse::kLog, BlockUse::kCell}) {
     if (is_recent(use)) add_cell_areas(use);
   }
-  if (is_recent(BlockUse::kStray)) add_stray_areas(may_strays_take_cells);
+  if (is_recent(BlockUse::kStray)) {
+    stray_source == StraySource::kCells ? add_short_cell_areas() : add_stray_areas(stray_source == StraySource::kAny);
+  }
   for (int& credit : renewal_credits_) credit = std::max(credit - 1, 0);
   for (Area& area : areas_) area.announced_blocks = std::min(area.run.block_count, max_area_blocks_);
 }

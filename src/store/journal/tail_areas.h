@@ -22,6 +22,8 @@ inline constexpr size_t kBlockUseCount = 3;
 // serves one BlockUse, and only the recent uses have areas.
 class TailAreas {
  public:
+  enum class StraySource : uint8_t { kHoles, kCells, kAny };
+
   TailAreas(const Geometry& geometry, FreeSpaceMap& free_space);
 
   // Allocates `block_count` blocks, and pins the block after them for the tail.
@@ -33,7 +35,7 @@ class TailAreas {
   [[nodiscard]] uint64_t get_max_run_blocks(BlockUse use) const;
 
   // Replaces the exhausted areas. The current commit must then announce list_areas().
-  void renew_areas(bool may_strays_take_cells);
+  void renew_areas(StraySource stray_source);
   // Gives up areas until `is_sufficient`, if possible.
   void shrink_areas(absl::FunctionRef<bool()> is_sufficient);
   [[nodiscard]] std::vector<BlockRun> list_areas() const;
@@ -53,6 +55,7 @@ class TailAreas {
   void add_area(BlockRun free_run, BlockUse use);
   BlockRun take_prefix(Area& area, uint64_t max_blocks);
   void add_cell_areas(BlockUse use);
+  void add_short_cell_areas();
   void add_stray_areas(bool may_take_cells);
   void release_areas(absl::FunctionRef<bool(const Area&)> should_release);
 

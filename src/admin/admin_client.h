@@ -212,7 +212,9 @@ class AdminClient {
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection);
   Task<Result<std::vector<std::string>>> list_outage_effects(const std::vector<proto::ServerRecord>& servers,
                                                              std::set<uint64_t> server_ids);
-  Task<Result<uint32_t>> get_gateway_generation(std::string gateway_name, bool is_for_credential);
+  Task<Result<uint32_t>> get_gateway_generation(Address address, std::string gateway_name, bool is_for_credential);
+  // As broadcast_gateway_generation(), but calls only the voters of the directory if a majority of them answers.
+  Task<Status> publish_gateway_generation(proto::ClusterRecord cluster, std::string gateway_name, uint32_t& generation);
   // Calls every server. Raises `generation` to the highest one that any of them has.
   Task<Result<GatewayRevocation>> broadcast_gateway_generation(std::string gateway_name, uint32_t& generation);
   Task<Result<uint64_t>> count_fitting_pools(proto::PoolTarget target);

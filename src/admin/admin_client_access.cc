@@ -6,6 +6,7 @@
 #include "base/name_list.h"
 #include "membership/gateway_access.h"
 #include "membership/server_record.h"
+#include "rpc/gathered_call.h"
 #include "runtime/parallel.h"
 #include "server/server.pb.h"
 
@@ -13,19 +14,34 @@ namespace fedpool::admin {
 namespace {
 
 constexpr size_t kBroadcastWindowSize = 256;
+constexpr Duration kVoterGracePeriod = 500ms;
 constexpr size_t kMaxListedNameCount = 8;
 
 }  // namespace
 
-Task<Result<uint32_t>> AdminClient::get_gateway_generation(std::string gateway_name, bool is_for_credential) {
-  const auto contact = co_await fleet_.get_cluster_record();
-  if (!contact.ok()) co_return contact.status();
+Task<Result<uint32_t>> AdminClient::get_gateway_generation(Address address, std::string gateway_name,
+                                                           bool is_for_credential) {
   proto::SetGatewayGenerationRequest request;
   request.set_name(gateway_name);
   request.set_is_for_credential(is_for_credential);
-  const auto response = co_await endpoint_.call(contact->server().address(), request, kServerTimeout);
+  const auto response = co_await endpoint_.call(address, request, kServerTimeout);
   if (!response.ok()) co_return response.status();
   co_return response->generation();
+}
+
+Task<Status> AdminClient::publish_gateway_generation(proto::ClusterRecord cluster, std::string gateway_name,
+                                                     uint32_t& generation) {
+  proto::SetGatewayGenerationRequest request;
+  request.set_name(gateway_name);
+  request.set_generation(generation);
+  std::vector<Address> addresses;
+  std::ranges::transform(cluster.directory_voters(), std::back_inserter(addresses), &proto::ServerRef::address);
+  const auto result = co_await rpc::gather_responses(runtime_, endpoint_, addresses, request,
+                                                     {.grace_period = kVoterGracePeriod, .timeout = kServerTimeout},
+                                                     [](const auto& /*response*/) { return false; });
+  for (const auto& [address, response] : result.responses) generation = std::max(generation, response.generation());
+  if (2 * result.responses.size() > addresses.size()) co_return absl::OkStatus();
+  co_return (co_await broadcast_gateway_generation(gateway_name, generation)).status();
 }
 
 Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::string gateway_name,
@@ -54,20 +70,28 @@ Task<Result<GatewayRevocation>> AdminClient::broadcast_gateway_generation(std::s
 
 Task<Result<GatewayCredential>> AdminClient::issue_gateway_credential(std::string gateway_name,
                                                                       rpc::ClusterSecret secret) {
-  Result<uint32_t> generation = co_await get_gateway_generation(gateway_name, /*is_for_credential=*/true);
+  const auto contact = co_await fleet_.get_cluster_record();
+  if (!contact.ok()) co_return contact.status();
+  Result<uint32_t> generation =
+      co_await get_gateway_generation(contact->server().address(), gateway_name, /*is_for_credential=*/true);
   if (!generation.ok()) co_return generation.status();
   // The first server may have missed a revocation.
   uint32_t highest_generation = 0;
-  FEDPOOL_CO_RETURN_IF_ERROR((co_await broadcast_gateway_generation(gateway_name, highest_generation)).status());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await publish_gateway_generation(contact->cluster(), gateway_name, highest_generation));
   *generation = std::max(*generation, highest_generation);
+  // A server admits a later generation than it knows, so the others may learn it from gossip. A revocation asks them
+  // all.
   while (membership::is_revoked_generation(*generation)) {
-    FEDPOOL_CO_RETURN_IF_ERROR((co_await broadcast_gateway_generation(gateway_name, ++*generation)).status());
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await publish_gateway_generation(contact->cluster(), gateway_name, ++*generation));
   }
   co_return GatewayCredential{rpc::make_gateway_credential(secret.get_primary_key(), {gateway_name, *generation})};
 }
 
 Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_name) {
-  Result<uint32_t> generation = co_await get_gateway_generation(gateway_name, /*is_for_credential=*/false);
+  const auto contact = co_await fleet_.get_cluster_record();
+  if (!contact.ok()) co_return contact.status();
+  Result<uint32_t> generation =
+      co_await get_gateway_generation(contact->server().address(), gateway_name, /*is_for_credential=*/false);
   if (!generation.ok()) co_return generation.status();
   // A second revocation suggests a credential that only a server outside the listing knows.
   const bool is_repeated = membership::is_revoked_generation(*generation);

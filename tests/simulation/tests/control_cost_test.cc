@@ -125,5 +125,47 @@ TEST(LayoutLookup, CallsNoMemberDuringAnElection) {
   EXPECT_EQ(test_hooks::get_coverage_counts().at("pool.layout_without_manager"), collection_count);
 }
 
+TEST(GatewayCredential, CallsOnlyTheDirectoryAndRemainsRevocable) {
+  for (const size_t servers_per_rack : {2, 8}) {
+    LoadedCluster cluster({.rack_count = 8, .servers_per_rack = servers_per_rack});
+    const rpc::ClusterSecret secret = cluster.get_servers().front().get_options().secret;
+    const auto count_servers_with = [&](absl::FunctionRef<bool(uint32_t)> predicate) {
+      return std::ranges::count_if(cluster.get_servers(), [&](const SimulatedServer& server) {
+        return predicate(server.get_instance()->get_membership().get_gateway_generation("host"));
+      });
+    };
+    ASSERT_OK(cluster.run_task(cluster.get_admin().revoke_gateway("host")));
+    cluster.advance_time(3min);  // The links close.
+    const TrafficCounters& traffic = cluster.get_network().get_sent_traffic(cluster.get_admin_process());
+    const uint64_t initial_count = traffic.connection_count;
+    ASSERT_OK(cluster.run_task(cluster.get_admin().issue_gateway_credential("host", secret)));
+    EXPECT_LE(traffic.connection_count - initial_count, 8);
+    ASSERT_TRUE(cluster.wait_until(
+        [&] { return count_servers_with([](uint32_t generation) { return generation != 2; }) == 0; }, 10s));
+
+    // Only the voters know the next credential when they fall silent.
+    ASSERT_OK(cluster.run_task(cluster.get_admin().revoke_gateway("host")));
+    ProcessList voters;
+    for (const SimulatedServer* voter : list_voters(cluster, cluster.get_directory_group_id()))
+      voters.push_back(&voter->get_process());
+    ProcessList voter_side = voters;
+    voter_side.push_back(&cluster.get_admin_process());
+    cluster.get_network().isolate(voter_side);
+    admin::AdminClient client(cluster.get_admin_process(), cluster.get_admin_endpoint(),
+                              {voters.front()->get_name() + ":7000"});
+    ASSERT_OK(cluster.run_task(client.issue_gateway_credential("host", secret)));
+    cluster.get_network().heal_all();
+    cluster.get_network().isolate(voters);
+    ASSERT_EQ(count_servers_with([](uint32_t generation) { return generation == 4; }), voters.size());
+    std::vector<Address> addresses;
+    for (SimulatedServer& server : cluster.get_servers()) addresses.push_back(server.get_options().listen_address);
+    admin::AdminClient revoker(cluster.get_admin_process(), cluster.get_admin_endpoint(), addresses);
+    ASSERT_OK(cluster.run_task(revoker.revoke_gateway("host")));
+    cluster.get_network().heal_all();
+    const auto admits_credential = [](uint32_t generation) { return generation <= 4; };
+    EXPECT_TRUE(cluster.wait_until([&] { return count_servers_with(admits_credential) == 0; }, 30s));
+  }
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -65,3 +65,26 @@ does. Concurrent changes now share one call per member: 32 simulated creations m
 processes, 600 creations with eight at once showed no gain (16 s before, 18 s after, one run each on a busy machine).
 
 A change still costs one update and one confirmation per member, because every majority of every shard must have it.
+
+## Gateway credentials
+
+`gateway credential` called every server twice: 0.8 s on 600 servers, and 7 s with a silent rack. For 5,000 gateways on 18,000
+servers that is 90 million handshakes, again in each rotation of the secret (calculated). The rotation's own check calls one server per rack.
+
+The calls only kept the command from [returning a revoked credential](bugs/credentials/revoked-gateway-credential-issued.md). No server
+needs the new generation to admit it, and a revocation already [covers generations that it cannot see](bugs/credentials/gateway-revoke-misses-newer-credential.md).
+So the command now asks the voters of the directory, and gossip spreads a readmission: at most 8 connections instead of one per
+server (simulated, 16 and 64 servers). It uses their gossip state, not the Raft log, because a revocation must work without a quorum.
+`gateway revoke` still calls every server, since it promises that their links are closed when it returns.
+
+## Removed servers
+
+A joining server merged all removed servers in one event loop step: 0.03 to 0.6 s for 87,600, one year at ten an hour, and up to 2.7 s
+for five years (a real microbenchmark). A response now ends after about 2,000, and the caller asks again. That also bounds the message
+and the peer's step, which yielding within one merge would not. Each response starts at a random bucket, because a bucket also differs
+if only the caller has some server.
+
+## `cluster recover` still asks every server
+
+Lost voters may have moved a shard or the group to any server, and the survivors cannot name it. A list of holders in the directory
+would be outdated in exactly that case, unless every move waited for the directory. The command is rare and makes one call per server.

@@ -37,9 +37,13 @@ void RemovedServers::write_request(proto::GossipState& request) const {
   for (const auto& [index, bucket] : buckets_) request.set_removed_bucket_checksums(index, bucket.checksum);
 }
 
-void RemovedServers::write_response(const proto::GossipState& request, proto::GossipState& response) const {
+void RemovedServers::write_response(const proto::GossipState& request, proto::GossipState& response,
+                                    size_t first_index) const {
   const auto& checksums = request.removed_bucket_checksums();
-  for (const auto& [index, bucket] : buckets_) {
+  for (size_t offset = 0; offset < kBucketCount && response.removed_servers_size() < kPageServerCount; ++offset) {
+    const auto position = buckets_.find((first_index + offset) % kBucketCount);
+    if (position == buckets_.end()) continue;
+    const auto& [index, bucket] = *position;
     if (checksums.size() == kBucketCount && checksums[index] == bucket.checksum) continue;
     for (const auto& [server_id, state] : bucket.states) {
       proto::GossipState::RemovedServer& entry = *response.add_removed_servers();

@@ -17,6 +17,8 @@ enum class RemovalState : uint8_t { kPresent, kRemoved, kFenced };
 class RemovedServers {
  public:
   static constexpr size_t kBucketCount = 256;
+  // A response takes no further bucket once it has this many servers, so that merging it is a short step.
+  static constexpr int kPageServerCount = 2048;
 
   struct Bucket {
     boost::container::flat_map<ServerId, RemovalState> states;
@@ -34,8 +36,9 @@ class RemovedServers {
 
   // Adds the servers to `request` or, if that is shorter, the checksums of the buckets.
   void write_request(proto::GossipState& request) const;
-  // Adds the buckets for which `request` has no matching checksum.
-  void write_response(const proto::GossipState& request, proto::GossipState& response) const;
+  // Adds one page of the buckets for which `request` has no matching checksum, from `first_index` on and wrapping
+  // around. Vary that index, because a bucket also differs if only the caller has some server.
+  void write_response(const proto::GossipState& request, proto::GossipState& response, size_t first_index = 0) const;
 
  private:
   std::map<size_t, Bucket> buckets_;

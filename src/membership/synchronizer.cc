@@ -80,22 +80,31 @@ size_t Synchronizer::count_records() const {
   return record_count;
 }
 
-Task<> Synchronizer::exchange_state(Address address, Scope scope) {
+Task<bool> Synchronizer::exchange_state(Address address, Scope scope) {
   SyncMembershipRequest request;
   *request.mutable_state() =
       make_state(scope == SyncMembershipRequest::SAMPLES ? SyncMembershipRequest::CLUSTER : scope);
   view_.get_cluster().get_removed_servers().write_request(*request.mutable_state());
   request.set_scope(scope);
-  auto pending_call = endpoint_.call(address, request);
+  // In an overload, false suspicions make the racks differ all the time.
+  auto pending_call =
+      endpoint_.call(address, request,
+                     scope == SyncMembershipRequest::CLUSTER ? rpc::Priority::kForeground : rpc::Priority::kBackground);
   request.clear_state();  // Frees the copy of the view before the response arrives.
   const auto response = co_await pending_call;
   const Status status =
       response.ok() ? view_.merge_state(response->state(), FleetView::Rotation::kKeepSample) : response.status();
   if (!status.ok()) log_debug("membership sync with address={} failed: {}", address, get_message(status));
+  co_return status.ok() && response->state().removed_servers_size() >= RemovedServers::kPageServerCount;
 }
 
 Task<> Synchronizer::sync_cluster_state(Address address) {
-  co_await exchange_state(std::move(address), SyncMembershipRequest::CLUSTER);
+  const RemovedServers& removed = view_.get_cluster().get_removed_servers();
+  for (bool has_more = true; has_more;) {
+    const uint64_t previous_checksum = removed.get_checksum();
+    has_more = co_await exchange_state(address, SyncMembershipRequest::CLUSTER);
+    has_more &= removed.get_checksum() != previous_checksum;
+  }
   co_await sleep_for(runtime_, kMinSyncInterval);
 }
 
@@ -111,7 +120,8 @@ Task<Result<SyncMembershipRequest::Response>> Synchronizer::handle_sync(SyncMemb
   FEDPOOL_CO_RETURN_IF_ERROR(view_.merge_state(request.state(), FleetView::Rotation::kKeepSample));
   SyncMembershipRequest::Response response;
   *response.mutable_state() = make_state(request.scope());
-  view_.get_cluster().get_removed_servers().write_response(request.state(), *response.mutable_state());
+  view_.get_cluster().get_removed_servers().write_response(
+      request.state(), *response.mutable_state(), runtime_.get_random().draw_below(RemovedServers::kBucketCount));
   co_return response;
 }
 

@@ -24,7 +24,8 @@ class Synchronizer {
   [[nodiscard]] size_t count_records() const;
   // Whether the view holds all servers of the rack, but disagrees with its summary on how many are alive.
   [[nodiscard]] bool is_sample_stale(const std::string& rack_name) const;
-  Task<> exchange_state(Address address, Scope scope);
+  // Returns whether the response had a full page of removed servers.
+  Task<bool> exchange_state(Address address, Scope scope);
   Task<> sync_cluster_state(Address address);
   Task<> sync_racks(Address address, Scope scope);
   Task<Result<proto::SyncMembershipRequest::Response>> handle_sync(proto::SyncMembershipRequest request);

@@ -195,6 +195,31 @@ TEST_P(MembershipTest, RemovedServersFromBothSidesOfPartitionAreMerged) {
   EXPECT_TRUE(wait_for_server_count(10));
 }
 
+TEST_P(MembershipTest, JoiningServerMergesTheRemovedServersInSteps) {
+  start_fleet(4, 2);
+  std::vector<ServerId> removed_ids;
+  for (const size_t removed_count : {10'000, 40'000}) {
+    while (removed_ids.size() < removed_count) {
+      servers[0].membership->remove_server(removed_ids.emplace_back(simulation.get_random().draw_id<ServerId>()));
+    }
+    simulation.advance_time(10s);
+    GossipServer& joining = add_server(0);
+    joining.start_process();
+    // Counts one server in 100.
+    size_t known_count = 0;
+    size_t max_step_count = 0;
+    const auto has_merged_all = [&] {
+      const size_t previous_count = std::exchange(known_count, 0);
+      for (size_t index = 0; index < removed_count; index += 100)
+        known_count += joining.membership->is_removed(removed_ids[index]) ? 100 : 0;
+      max_step_count = std::max(max_step_count, known_count - previous_count);
+      return known_count == removed_count;
+    };
+    ASSERT_TRUE(simulation.wait_until(has_merged_all, 5s, 100us));
+    EXPECT_LT(max_step_count, 3 * RemovedServers::kPageServerCount) << "removed_count=" << removed_count;
+  }
+}
+
 // Release 0.4.1 may have changed quorums after a removal, so its removed servers must stay out of every group.
 TEST_P(MembershipTest, StoredRemovalOfRelease041IsAFenceAndALaterRemovalIsNot) {
   start_fleet(6, 3);

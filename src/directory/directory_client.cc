@@ -22,6 +22,7 @@ namespace {
 constexpr Duration kFailoverTimeout = 2s;
 // Longer than the interval of the lookups of a gateway that finds no manager.
 constexpr Duration kOutageRetention = 30s;
+constexpr int kLateManagerTimeoutFactor = 10;
 constexpr Duration kPromptTimeout = 300ms;
 constexpr Duration kMovedPoolSearchInterval = 10s;
 // A fleet search lists every server and may call each. It waits as long as that takes at this rate.
@@ -63,6 +64,8 @@ class DirectoryClient::Implementation {
       if (!answer.ok() && (!absl::IsUnavailable(answer.status()) || !leader_client_)) co_return answer.status();
       const Duration elapsed_time = runtime_.get_time() - start_time;
       const bool has_answer = answer.ok();
+      // After the time of an election, only a voter with an overloaded manager gives an unverified answer.
+      const Duration limit = has_answer && answer->is_unverified() ? kLateManagerTimeoutFactor * timeout : timeout;
       if (has_answer) {
         // Only a majority of a shard is certain to have every confirmed change.
         const bool is_usable = elapsed_time >= kFailoverTimeout && !answer->is_from_restarted_server() &&
@@ -71,8 +74,8 @@ class DirectoryClient::Implementation {
         answer = absl::UnavailableError(
             fmt::format("pool '{}' has no manager; a majority of its voters must be running", pool_name));
       }
-      if (elapsed_time >= timeout) co_return answer.status();
-      co_await (has_answer ? retry : search_retry).wait(start_time + timeout);
+      if (elapsed_time >= limit) co_return answer.status();
+      co_await (has_answer ? retry : search_retry).wait(start_time + limit);
     }
   }
 

@@ -45,7 +45,7 @@ class DirectoryClient {
                                                bool is_repeated = false);
   // Repeats `find`, a call of find_layout() with confirmation, for up to `timeout`, until the answer has every change
   // that was committed before the call. If the pool has no manager after the time of an election, accepts the last
-  // known layout instead, provided that `is_sufficient()`.
+  // known layout instead, provided that `is_sufficient()`. Waits ten times as long for an overloaded manager.
   Task<LayoutResult> wait_for_current_layout(std::string pool_name, Duration timeout,
                                              std::function<Task<LayoutResult>()> find,
                                              std::function<bool()> is_sufficient);

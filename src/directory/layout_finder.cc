@@ -36,8 +36,10 @@ LayoutAnswer merge_answers(LayoutAnswer first, LayoutAnswer second) {
   }
   first->mutable_layout()->clear_shards();
   for (auto& [shard_index, config] : configs) *first->mutable_layout()->add_shards() = std::move(config);
+  const auto is_verified = [](const auto& answer) { return !answer.is_unverified() && !answer.lacks_majority(); };
+  first->set_is_unverified((first->is_unverified() || second->is_unverified()) && !is_verified(*first) &&
+                           !is_verified(*second));
   first->set_lacks_majority(first->lacks_majority() && second->lacks_majority());
-  first->set_is_unverified(first->is_unverified() || second->is_unverified());
   return first;
 }
 
@@ -111,8 +113,14 @@ Task<LayoutAnswer> LayoutFinder::search_fleet(membership::FleetClient fleet, pro
 
 Task<LayoutAnswer> LayoutFinder::query_servers(std::string pool_name, Location location, LayoutQuery query) {
   query.set_pool_id(location.pool_id);
-  auto result = co_await rpc::gather_responses(runtime_, endpoint_, std::move(location.addresses), query, kQueryOptions,
-                                               [](const auto& response) { return response.is_from_manager(); });
+  rpc::GatherOptions options = kQueryOptions;
+  // The callee may wait for the voters or the members.
+  options.timeout = endpoint_.get_round_trip().extend_delay(options.timeout, 4 * rpc::kTimeoutRoundTripCount);
+  auto result = co_await rpc::gather_responses(
+      runtime_, endpoint_, std::move(location.addresses), query, options,
+      [](const auto& response) { return response.is_from_manager(); },
+      // A voter that declines to ask the members has a manager, which would do the work of an abandoned call too.
+      [&](const auto& response) { return query.accepts_unverified() || !response.is_unverified(); });
   const auto best =
       std::ranges::max_element(result.responses, {}, [](const auto& entry) { return get_rank(entry.second); });
   if (best == result.responses.end() || !best->second.has_layout()) co_return std::nullopt;

@@ -22,9 +22,14 @@ constexpr uint32_t kLongSilenceTickCount = 25;
 constexpr uint32_t kSlowHeartbeatTickCount = 8;
 constexpr size_t kRoutineHeartbeatsPerTick = 8;
 constexpr uint64_t kMaxRoutineTickCount = 4;
-// The part of a silence that is blamed on an overload if most other peers are late too. A real loss of most racks is
-// still repaired, 20 times later.
-constexpr double kWidespreadDiscount = 0.95;
+// The part of a silence that is blamed on an overload if most other peers are late too, or this one was. A real loss of
+// most racks is still repaired, 20 times later.
+constexpr double kOverloadDiscount = 0.95;
+// The link fails sooner unless the peer is merely late. A repeated call would only queue behind the first.
+constexpr Duration kHeartbeatTimeout = 30s;
+// A late answer explains a silence of this multiple of its round trip, which covers the handshake of a new link.
+constexpr int kExplainedRoundTripCount = 5;
+constexpr Duration kMaxExplainedSilence = 1min;
 constexpr size_t kMaxReportedSilenceCount = 8;
 // A silence that another server noticed longer before this one has a different cause, such as a partition.
 constexpr Duration kMaxDetectionSkew = 3s;
@@ -60,13 +65,23 @@ struct Peer {
   bool is_silent = false;
   bool is_disk_stalled = false;
   bool is_call_pending = false;
-  bool is_reachable = false;     // The latest heartbeat to the peer has succeeded.
-  bool is_answer_due = false;    // A heartbeat has failed or is pending.
-  bool was_answer_late = false;  // The latest heartbeat took longer than a tick.
+  bool is_reachable = false;   // The latest heartbeat to the peer has succeeded.
+  bool is_answer_due = false;  // A heartbeat has failed or is pending.
+  Duration round_trip{};       // Of the latest answered heartbeat to the peer.
   TaskScope locator;
   TaskScope calls;
 
-  [[nodiscard]] bool is_urgent() const { return std::ranges::any_of(watches, &Watch::is_urgent); }
+  [[nodiscard]] bool was_answer_late() const { return round_trip > kTickInterval; }
+  // Returns for how long the peer may be silent because it is overloaded, even if no other server is.
+  [[nodiscard]] Duration get_explained_silence() const {
+    return round_trip < kMaxMissedTickCount * kTickInterval
+               ? 0s
+               : std::min(kExplainedRoundTripCount * round_trip, kMaxExplainedSilence);
+  }
+  // After a pause of the peer, the next heartbeat ends that allowance.
+  [[nodiscard]] bool is_urgent() const {
+    return get_explained_silence() > 0s || std::ranges::any_of(watches, &Watch::is_urgent);
+  }
 };
 
 // Counts the peers that owe an answer. Unlike the round trips, this shows an overload before any late answer arrives.
@@ -76,7 +91,7 @@ class OverduePeers {
     if (std::ranges::none_of(peers, [](const auto& entry) { return entry.second.is_answer_due; })) return;
     for (const auto& [server_id, peer] : peers) {
       if (peer.state.is_removed || peer.state.is_replaced) continue;
-      const int vote = peer.is_answer_due || peer.was_answer_late ? 1 : -1;
+      const int vote = peer.is_answer_due || peer.was_answer_late() ? 1 : -1;
       balance_ += vote;
       balances_by_rack_[peer.state.server.rack()] += vote;
     }
@@ -197,7 +212,7 @@ class HeartbeatMonitor final : public PeerMonitor {
 
   // Of two servers that watch each other, the one that was called last waits a tick longer, and so keeps being called.
   [[nodiscard]] bool is_heartbeat_due(const Peer& peer, uint64_t period) const {
-    if (peer.call_tick > peer.heartbeat_tick || peer.was_answer_late) return tick_count_ >= peer.call_tick + period;
+    if (peer.call_tick > peer.heartbeat_tick || peer.was_answer_late()) return tick_count_ >= peer.call_tick + period;
     return tick_count_ > peer.heartbeat_tick + period ||
            tick_count_ >= peer.call_tick + kSlowHeartbeatTickCount * period;
   }
@@ -208,8 +223,8 @@ class HeartbeatMonitor final : public PeerMonitor {
         kMaxMissedTickCount + 2 * rpc::kTimeoutRoundTripCount * endpoint_.get_round_trip().get_median() / kTickInterval;
     peer.is_silent |= ++peer.missed_tick_count >= limit;
     if (peer.missed_tick_count == 1) notify_subscribers(peer);
-    const double overload =
-        std::max(endpoint_.get_round_trip().get_saturation(), is_widespread ? kWidespreadDiscount : 0);
+    const bool is_explained = is_widespread || peer.missed_tick_count * kTickInterval < peer.get_explained_silence();
+    const double overload = std::max(endpoint_.get_round_trip().get_saturation(), is_explained ? kOverloadDiscount : 0);
     peer.state.unobserved_time += runtime_.get_time() - tick_time_ + from_seconds(to_seconds(kTickInterval) * overload);
     const bool is_recent = peer.missed_tick_count <= kLongSilenceTickCount + peer.state.unobserved_time / kTickInterval;
     if (peer.is_silent && is_recent && recently_silent_ids_.size() < kMaxReportedSilenceCount) {
@@ -277,7 +292,7 @@ class HeartbeatMonitor final : public PeerMonitor {
       peer.call_tick = tick_count_;
     }
     const TimePoint start_time = runtime_.get_time();
-    const auto response = co_await endpoint_.call(address, request);
+    const auto response = co_await endpoint_.call(address, request, kHeartbeatTimeout);
     const bool is_answered = response.ok() && response->state().server_id() == request.recipient_id();
     const bool is_successor = response.ok() && !is_answered && response->name() == peer.state.server.name();
     if (address != peer.state.server.address()) {
@@ -289,8 +304,8 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.is_call_pending = false;
     peer.is_reachable = is_answered;
     if (!response.ok()) co_return;
-    peer.was_answer_late = runtime_.get_time() > start_time + kTickInterval;
-    endpoint_.get_round_trip().add_sample(address, runtime_.get_time() - start_time);
+    peer.round_trip = runtime_.get_time() - start_time;
+    endpoint_.get_round_trip().add_sample(address, peer.round_trip);
     if (is_successor) record_successor(peer, address, response->state());
     if (!is_answered) co_return;
     update_field(peer, peer.state.is_replaced, false);

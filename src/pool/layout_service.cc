@@ -30,10 +30,11 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
   proto::GetPoolLayoutRequest::Response response;
   response.set_is_from_manager(voter != nullptr && voter->get_manager() != nullptr);
   // A voter that has restarted or was cut off may lack a volume. An attached gateway needs only newer configs, and in
-  // an overload all gateways ask for those at once.
+  // an overload all gateways ask for those at once. An attachment then waits for the manager, which is only late.
+  const bool is_current = voter != nullptr && voter->get_group().is_current();
+  const bool is_overloaded = voter != nullptr && server_.endpoint.get_round_trip().is_overloaded();
   const bool is_voter_sufficient =
-      voter != nullptr && !request.requires_confirmation() &&
-      (voter->get_group().is_current() || server_.endpoint.get_round_trip().is_overloaded());
+      request.requires_confirmation() ? is_current && is_overloaded : is_current || is_overloaded;
   if (is_voter_sufficient || request.accepts_unverified()) {
     response.set_is_unverified(true);
     *response.mutable_layout() =
@@ -80,7 +81,9 @@ Task<Result<LayoutService::Collection>> LayoutService::collect_parts(PoolId pool
   if (part.roster().voters().empty()) *part.mutable_roster()->mutable_voters() = layout.voters();
   *part.mutable_roster()->add_members() = server_.get_local_server();
   FEDPOOL_COVER("pool.layout_without_manager");
-  CollectedLayout collected = co_await collect_layout(server_, std::move(layout), part.roster(), kCollectionTimeout);
+  const Duration timeout =
+      server_.endpoint.get_round_trip().extend_delay(kCollectionTimeout, rpc::kTimeoutRoundTripCount);
+  CollectedLayout collected = co_await collect_layout(server_, std::move(layout), part.roster(), timeout);
   const bool has_majority = collected.has_majority();
   Collection collection(std::move(collected.layout));
   collection.has_majority = has_majority;

@@ -108,8 +108,9 @@ ResponseTask<proto::RecordPoolDeletionRequest> PoolService::handle_request(proto
 Task<bool> PoolService::confirm_manager(PoolId pool_id) {
   if (find_manager(pool_id) == nullptr) co_return false;
   consensus::Group& group = *server_.group_host.find_group(get_group_id(pool_id));
-  const std::optional<Status> status =
-      co_await run_with_timeout(server_.runtime, kConfirmationTimeout, group.confirm_leadership());
+  const Duration timeout =
+      server_.endpoint.get_round_trip().extend_delay(kConfirmationTimeout, 2 * rpc::kTimeoutRoundTripCount);
+  const std::optional<Status> status = co_await run_with_timeout(server_.runtime, timeout, group.confirm_leadership());
   co_return status && status->ok();
 }
 

@@ -14,6 +14,10 @@ namespace {
 
 constexpr Duration kConnectTimeout = 2s;
 constexpr int kConnectRoundTripCount = 32;
+// A host that has accepted the connection answers no second one sooner, and an overloaded process still spends
+// processor time on each that was abandoned.
+constexpr Duration kClientHandshakeTimeout = 20s;
+constexpr int kHandshakeRoundTripCount = 80;
 // A longer handshake shows that the peer was paused or unreachable, because its packets are small.
 constexpr Duration kSlowHandshakeDuration = 200ms;
 constexpr Duration kMinReconnectInterval = 10ms;
@@ -113,7 +117,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   Status add_listener(const Address& address) {
     auto listener = runtime_.get_network().listen(address, [this](std::unique_ptr<Stream> stream) {
       PeerLink& link = add_link(HandshakeRole::kServer, stream->get_peer_address());
-      link.start({}, authenticate_stream(runtime_, options_, HandshakeRole::kServer, std::move(stream)));
+      const Duration timeout = get_round_trip().extend_delay(kHandshakeTimeout, kHandshakeRoundTripCount);
+      link.start({}, authenticate_stream(runtime_, options_, HandshakeRole::kServer, std::move(stream), timeout));
     });
     if (!listener.ok()) return listener.status();
     listeners_.push_back(*std::move(listener));
@@ -196,7 +201,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
       segment_size = black_holes_.get_segment_size(address, runtime_.get_time());
     auto stream = co_await runtime_.get_network().connect(std::move(address), timeout, segment_size);
     if (!stream.ok()) co_return absl::UnavailableError(stream.status().message());
-    co_return co_await authenticate_stream(runtime_, options_, HandshakeRole::kClient, *std::move(stream));
+    co_return co_await authenticate_stream(runtime_, options_, HandshakeRole::kClient, *std::move(stream),
+                                           kClientHandshakeTimeout);
   }
 
   Task<Result<AuthenticatedStream>> connect_to_self() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/task_scope.h"
@@ -21,11 +22,12 @@ struct GatheredResponses {
   Status last_error = absl::UnavailableError("no server answered");
 };
 
-// Sends `request` to all `addresses`. Returns early after a response for which `is_final(response)` is true.
+// Sends `request` to all `addresses`. Returns early after a response for which `is_final(response)` is true. The
+// grace period starts only with a response for which `starts_grace_period`, if given, is true.
 template <typename Request, typename Predicate>
-Task<GatheredResponses<typename Request::Response>> gather_responses(Scheduler& scheduler, Endpoint& endpoint,
-                                                                     std::vector<Address> addresses, Request request,
-                                                                     GatherOptions options, Predicate is_final) {
+Task<GatheredResponses<typename Request::Response>> gather_responses(
+    Scheduler& scheduler, Endpoint& endpoint, std::vector<Address> addresses, Request request, GatherOptions options,
+    Predicate is_final, std::function<bool(const typename Request::Response&)> starts_grace_period = nullptr) {
   GatheredResponses<typename Request::Response> result;
   const RoundTripEstimator& round_trip = endpoint.get_round_trip();
   if (options.hedge_delay > 0s)
@@ -38,7 +40,11 @@ Task<GatheredResponses<typename Request::Response>> gather_responses(Scheduler& 
         co_await endpoint.call(address, request, options.timeout,
                                address == addresses.front() ? Priority::kForeground : options.hedge_priority);
     if (response.ok()) {
-      deadline = std::min(deadline, scheduler.get_time() + (is_final(*response) ? 0s : options.grace_period));
+      if (is_final(*response)) {
+        deadline = scheduler.get_time();
+      } else if (!starts_grace_period || starts_grace_period(*response)) {
+        deadline = std::min(deadline, scheduler.get_time() + options.grace_period);
+      }
       result.responses.emplace_back(address, *std::move(response));
     } else {
       result.last_error = response.status();

@@ -12,6 +12,8 @@ using Mac = ClusterSecret::Mac;
 using KeyHint = std::array<uint8_t, 4>;
 
 constexpr std::array<char, 7> kMagic{'f', 'e', 'd', 'p', 'o', 'o', 'l'};
+// The deadline moves by this multiple of the wait for the peer's Hello, because its further messages take as long.
+constexpr int kHelloTimeFactor = 4;
 constexpr size_t kMaxBufferedBytes = 64 * kKiB;
 
 // Every wire version starts with this, so that a mismatch can be reported.
@@ -40,11 +42,12 @@ Status make_secret_mismatch_error() { return absl::UnauthenticatedError("the pee
 
 class Handshake final : private StreamHandler {
  public:
-  Handshake(Runtime& runtime, const EndpointOptions& options, std::unique_ptr<Stream> stream)
+  Handshake(Runtime& runtime, const EndpointOptions& options, std::unique_ptr<Stream> stream, Duration timeout)
       : runtime_(runtime),
         options_(options),
         key_(options.secret.get_primary_key()),
-        deadline_(runtime.get_time() + kHandshakeTimeout),
+        start_time_(runtime.get_time()),
+        deadline_(start_time_ + timeout),
         stream_event_(runtime),
         stream_(std::move(stream)) {
     stream_->set_handler(*this);
@@ -117,6 +120,7 @@ class Handshake final : private StreamHandler {
       co_return make_wire_version_error(options_.version, preamble.wire_version);
     while (input_.size() < sizeof(Hello)) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_stream());
     hello = input_.take_value<Hello>();
+    deadline_ += kHelloTimeFactor * (runtime_.get_time() - start_time_);
     const Result<uint16_t> protocol_version = negotiate_protocol_version(options_.version, hello.version);
     version_ = {hello.version, protocol_version.value_or(0)};
     co_return protocol_version.status();
@@ -181,6 +185,7 @@ class Handshake final : private StreamHandler {
   SecretKey key_;
   uint32_t key_fingerprint_ = key_.get_fingerprint();
   std::optional<CredentialSubject> subject_;  // Of the client, on the server side.
+  TimePoint start_time_;
   TimePoint deadline_;
   Hello client_hello_;
   Hello server_hello_;
@@ -194,8 +199,9 @@ class Handshake final : private StreamHandler {
 }  // namespace
 
 Task<Result<AuthenticatedStream>> authenticate_stream(Runtime& runtime, const EndpointOptions& options,
-                                                      HandshakeRole role, std::unique_ptr<Stream> stream) {
-  Handshake handshake(runtime, options, std::move(stream));
+                                                      HandshakeRole role, std::unique_ptr<Stream> stream,
+                                                      Duration timeout) {
+  Handshake handshake(runtime, options, std::move(stream), timeout);
   Result<AuthenticatedStream> result =
       co_await (role == HandshakeRole::kClient ? handshake.run_client() : handshake.run_server());
   if (result.ok()) result->stream = runtime.allow_offload(std::move(result->stream));

@@ -35,9 +35,11 @@ struct AuthenticatedStream {
   std::optional<CredentialSubject> subject;
 };
 
+// A late Hello extends `timeout`, at most fivefold.
 // Errors: kUnauthenticated (another secret), kFailedPrecondition (another protocol, or no common version),
 // kUnavailable.
 Task<Result<AuthenticatedStream>> authenticate_stream(Runtime& runtime, const EndpointOptions& options,
-                                                      HandshakeRole role, std::unique_ptr<Stream> stream);
+                                                      HandshakeRole role, std::unique_ptr<Stream> stream,
+                                                      Duration timeout = kHandshakeTimeout);
 
 }  // namespace fedpool::rpc

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int kHandshakeRoundTripCount = 3;
 constexpr int kPingRoundTripCount = 8;
+constexpr Duration kMaxAnswerDelay = 20s;
 
 Status make_message_size_error(size_t byte_count) {
   return absl::ResourceExhaustedError(
@@ -54,6 +55,7 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   if (role_ == HandshakeRole::kClient) {
     const TimePoint now = scheduler_.get_time();
     round_trip_.add_sample(peer_address_, (now - start_time) / kHandshakeRoundTripCount);
+    record_answer_delay(now - start_time);
     schedule_liveness_check();
   }
   input_.push(std::move(result->early_input));
@@ -195,6 +197,7 @@ void PeerLink::maybe_send_ping() {
 
 void PeerLink::handle_pong() {
   if (!ping_time_) return;
+  if (last_input_time_ < late_answer_time_) record_answer_delay(last_input_time_ - *ping_time_);
   round_trips_.add_sample(last_input_time_ - *std::exchange(ping_time_, std::nullopt), last_input_time_);
   pong_received_.notify_all();
 }
@@ -204,6 +207,10 @@ void PeerLink::report_progress() {
   if (role_ == HandshakeRole::kClient || last_input_time_ < next_progress_report_time_) return;
   next_progress_report_time_ = last_input_time_ + kPingInterval;
   write_frame(FrameType::kPong);
+}
+
+void PeerLink::record_answer_delay(Duration delay) {
+  if (delay >= kPingInterval) late_answer_time_ = scheduler_.get_time() + std::min(2 * delay, kMaxAnswerDelay);
 }
 
 void PeerLink::schedule_liveness_check() {
@@ -221,7 +228,7 @@ void PeerLink::check_liveness() {
     return liveness_timer_.start_after(kIdleTimeout);
   }
   if (silence >= kPingInterval) {
-    ++silent_check_count_;
+    if (scheduler_.get_time() >= late_answer_time_) ++silent_check_count_;
     if (has_timed_out()) {
       FEDPOOL_COVER("rpc.silent_link_closed");
       return close(absl::StatusCode::kUnavailable, "the peer does not respond");

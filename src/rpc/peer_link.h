@@ -18,7 +18,8 @@ using PeerLinkPtr = std::shared_ptr<PeerLink>;
 //
 // The client side detects a dead connection: while it awaits an answer it pings a silent peer, and closes the link
 // after kSilenceTimeout. Otherwise TCP's exponential retransmission delay would outlast a partition by as long again.
-// In an overload that timeout grows up to fourfold, because each closed link costs another handshake.
+// In an overload that timeout grows up to fourfold, because each closed link costs another handshake. It also starts
+// later after a slow handshake, for as long as the pings stay slow, because the peer alone may be overloaded.
 class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink>, private StreamHandler {
  public:
   static constexpr Duration kPingInterval = 500ms;
@@ -90,6 +91,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   void maybe_send_ping();
   void handle_pong();
   void report_progress();
+  void record_answer_delay(Duration delay);
   void schedule_liveness_check();
   void check_liveness();
   void release_resources();
@@ -122,6 +124,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   bool is_answer_expected_ = false;  // A frame was sent after the last input.
   bool is_idle_ = false;             // liveness_timer_ measures kIdleTimeout.
   int silent_check_count_ = 0;
+  TimePoint late_answer_time_ = TimePoint::min();  // Until then, a silence is explained by the latest late answer.
 
   Timer early_input_timer_;
   Timer liveness_timer_;

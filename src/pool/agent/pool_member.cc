@@ -22,6 +22,7 @@ constexpr rpc::HedgeOptions kReportHedging{
 constexpr double kFleetDirectoryLookupsPerSecond = 50;
 // The directory rarely knows more, and every member of every pool would call it during an overload.
 constexpr uint32_t kFailuresPerDirectoryLookup = 4;
+constexpr uint32_t kMaxLateReportCount = 3;
 
 void add_addresses(std::vector<Address>& addresses,
                    const google::protobuf::RepeatedPtrField<proto::ServerRef>& servers) {
@@ -256,7 +257,7 @@ Task<> PoolMember::run_reports() {
     } else {
       addresses.push_back(manager_address_);
     }
-    Status status = co_await send_report(std::move(addresses));
+    Status status = co_await send_report(std::move(addresses), /*may_be_late=*/failure_count < kMaxLateReportCount);
     if (!status.ok() && !std::exchange(has_applied_configs, true)) apply_stored_configs();
     const bool is_lookup_due = failure_count > 0 && failure_count % kFailuresPerDirectoryLookup == 0;
     if (!status.ok() && is_lookup_due && context_.try_acquire_directory_call()) {
@@ -273,7 +274,7 @@ Task<> PoolMember::run_reports() {
   }
 }
 
-Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
+Task<Status> PoolMember::send_report(std::vector<Address> addresses, bool may_be_late) {
   proto::ReportMemberRequest request;
   request.set_pool_id(to_number(pool_id_));
   *request.mutable_report() = make_report();
@@ -283,7 +284,9 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses) {
                                                request, kReportHedging);
   // If a new manager has called meanwhile, the report may have gone to its deposed predecessor.
   if (manager_address_ == previous_address) {
-    manager_address_ = response.ok() ? response->manager_address() : "";
+    // A search opens links to all voters, and a manager that is only late makes every member search at once.
+    if (!may_be_late || !absl::IsDeadlineExceeded(response.status()))
+      manager_address_ = response.ok() ? response->manager_address() : "";
     has_announced_stop_ |= is_stopping && response.ok();
   } else {
     is_report_due_ = true;

@@ -81,8 +81,8 @@ class PoolMember {
   void adopt_catalog(proto::PoolLayout catalog);
   Task<> fetch_catalog_from(proto::ServerRef server);
   Task<> run_reports();
-  // A failure clears manager_address_.
-  Task<Status> send_report(std::vector<Address> addresses);
+  // A failure clears manager_address_, except for a timeout with `may_be_late`.
+  Task<Status> send_report(std::vector<Address> addresses, bool may_be_late = false);
   Task<Status> report_through_directory();
   Task<Status> release_grants(proto::ReleaseRequest request);
 

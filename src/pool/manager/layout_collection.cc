@@ -155,7 +155,7 @@ class LayoutCollector {
     proto::GetLayoutPartRequest request = make_request(member);
     request.set_requests_roster_members(true);
     const auto response =
-        co_await server_.endpoint.call(member.address(), request, deadline_ - server_.runtime.get_time());
+        co_await server_.endpoint.call(member.address(), request, (deadline_ - server_.runtime.get_time()) * 2 / 3);
     if (response.ok()) merge_part(response->part());
     co_return response.ok();
   }

@@ -360,7 +360,12 @@ TEST_P(Rebuild, DoesNotWaitForAnUnrelatedSilentServer) {
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
   std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
   const std::vector<SimulatedServer*> directory_voters = list_voters(cluster, cluster.get_directory_group_id());
-  std::ranges::sort(voters, {}, [&](SimulatedServer* voter) { return std::ranges::count(directory_voters, voter); });
+  // With a majority of the shard, the lost voters could have moved it to the silent server.
+  std::ranges::sort(voters, {}, [&, config = cluster.get_pool_layout(pool_id).shards(0)](SimulatedServer* voter) {
+    const auto get_name = [](const proto::ShardMember& member) { return member.server().name(); };
+    return std::pair(std::ranges::count(config.replicas(), voter->get_name(), get_name),
+                     std::ranges::count(directory_voters, voter));
+  });
   add_servers(cluster, 1);
   cluster.get_server("server-32").crash();
   std::vector<std::string> lost_names;

@@ -81,7 +81,8 @@ INSTANTIATE_TEST_SUITE_P(QueueDelays, Overload,
                          testing::Combine(testing::Values(Resource::kProcessors, Resource::kLinks),
                                           testing::Values(50, 300, 1000, 3000)));
 
-TEST(KnownIssue, OverloadedRackIsRepairedAsAFailedOne) {
+// From one moment to the next, each event loop iteration in one rack waits for `delay`.
+uint64_t count_moves_in_rack_overload(Duration delay) {
   SharedProcessors processors{1};
   LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 2});
   const PoolId pool_id = cluster.create_pool(kLaxPool);
@@ -91,11 +92,18 @@ TEST(KnownIssue, OverloadedRackIsRepairedAsAFailedOne) {
   }
   for (Duration elapsed_time = 0s; elapsed_time < 1min; elapsed_time += 10ms) {
     const TimePoint now = cluster.get_simulation().get_time();
-    processors.reserve_core(std::max<Duration>(0s, now + 3s - processors.reserve_core(0s, now)), now);
+    processors.reserve_core(std::max<Duration>(0s, now + delay - processors.reserve_core(0s, now)), now);
     cluster.advance_time(10ms);
   }
   cluster.advance_time(20s);
-  const uint64_t move_count = cluster.get_counters(pool_id).started_move_count();
+  return cluster.get_counters(pool_id).started_move_count();
+}
+
+TEST(OverloadedRack, KeepsItsReplicas) { EXPECT_EQ(count_moves_in_rack_overload(3s), 0); }
+
+// The links close before the first late answer, and the grace period ends before a new link has one.
+TEST(KnownIssue, OverloadedRackIsRepairedAsAFailedOne) {
+  const uint64_t move_count = count_moves_in_rack_overload(4s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_count, 0), "move_count");
 }
 

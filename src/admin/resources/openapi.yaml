@@ -480,6 +480,7 @@ components:
         pool: {type: string}
         volume: {type: string}
         size_bytes: {type: integer, format: int64}
+        is_blocked: {type: boolean, description: "Only in a pool's status, and only if true: the volume has blocks in a shard that serves no writes, and perhaps no reads."}
     Attachment:
       type: object
       required: [gateway, address, connection_count, report_age_ms]
@@ -491,8 +492,9 @@ components:
     VolumeDetails:
       allOf:
         - {$ref: "#/components/schemas/Volume"}
-        - required: [attachments]
+        - required: [attachments, shard_count]
           properties:
+            shard_count: {type: integer, description: Over how many shards the volume is striped.}
             attachments:
               type: array
               nullable: true

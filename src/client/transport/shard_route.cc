@@ -30,11 +30,14 @@ MemberSet ShardRoute::find_unreachable(Duration timeout) const {
 }
 
 MemberSet ShardRoute::find_with_stalled_writes(Duration timeout) const {
+  // A first write takes a starved server a dozen event loop iterations.
+  const Duration overloaded_timeout =
+      from_seconds(to_seconds(kOverloadedWriteTimeout) * (1 + 2 * round_trip_.get_saturation()));
   MemberSet members;
   for (size_t index = 0; index < channels_.size(); ++index) {
     const PeerChannel& channel = *channels_[index];
-    members[index] = channel.is_disk_stalled() ||
-                     channel.are_writes_stalled(channel.is_overloaded() ? kOverloadedWriteTimeout : timeout);
+    members[index] =
+        channel.is_disk_stalled() || channel.are_writes_stalled(channel.is_overloaded() ? overloaded_timeout : timeout);
   }
   return members;
 }

@@ -33,7 +33,7 @@ the manager and voters of the large pool, lag by 5 to 25 s while the median serv
 | Reaction to one late peer | Now |
 |---|---|
 | A handshake was abandoned after 5 s and repeated. The peer still computed each, and so never finished one in time | The caller waits 20 s |
-| A new link closed after 3 s of silence, before its first answer | A slow handshake extends that, for as long as pings stay slow |
+| A new link closed after 3 s of silence, before its first answer | A slow handshake or two such timeouts extend that, for as long as pings stay slow |
 | A heartbeat that took over 2 s counted as none | It counts, and explains a further silence of five times its round trip |
 | A gateway abandoned the manager's layout 50 ms after a follower's, and asked again. Then the followers called every member: 843 new links | An overloaded follower that has a manager declines, and the gateway waits for the manager |
 | A member whose report was late asked all voters: 601 new links | It tries the manager four times |

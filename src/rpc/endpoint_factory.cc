@@ -85,6 +85,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     PeerLink* link = nullptr;
     TimePoint next_attempt_time = TimePoint::min();
     Duration reconnect_interval = kMinReconnectInterval;
+    uint32_t timeout_count = 0;         // Of consecutive links.
     std::optional<Timer> expiry_timer;  // Set while `link` is null.
   };
 
@@ -152,6 +153,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
       destination.reconnect_interval = std::min(2 * destination.reconnect_interval, kMaxReconnectInterval);
       destination.expiry_timer.reset();
       destination.link = &start_outgoing_link(address, attempt_time - now);
+      // Two timeouts have already corrected the segment size, so the peer may only be late.
+      if (destination.timeout_count >= 2) destination.link->set_expected_delay(PeerLink::kSilenceTimeout);
     }
     return destination.link->shared_from_this();
   }
@@ -246,6 +249,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     if (position == destinations_.end() || position->second.link != &link) return;
     Destination& destination = position->second;
     destination.link = nullptr;
+    destination.timeout_count = link.has_timed_out() ? destination.timeout_count + 1 : 0;
     if (link.has_timed_out()) {
       black_holes_.record_timeout(link.get_peer_address(), runtime_.get_time());
     } else {

@@ -55,7 +55,7 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   if (role_ == HandshakeRole::kClient) {
     const TimePoint now = scheduler_.get_time();
     round_trip_.add_sample(peer_address_, (now - start_time) / kHandshakeRoundTripCount);
-    record_answer_delay(now - start_time);
+    record_answer_delay(std::max(now - start_time, expected_delay_));
     schedule_liveness_check();
   }
   input_.push(std::move(result->early_input));

@@ -73,6 +73,8 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   [[nodiscard]] bool is_established() const { return stream_ != nullptr; }
   [[nodiscard]] bool has_received_input() const { return last_input_time_ != TimePoint::min(); }
   // Whether the link was established, and then closed after kSilenceTimeout.
+  // Call before the handshake ends. Has the effect of a handshake that takes `delay`.
+  void set_expected_delay(Duration delay) { expected_delay_ = delay; }
   [[nodiscard]] bool has_timed_out() const { return silent_check_count_ >= kSilenceTimeout / kPingInterval; }
 
  private:
@@ -124,6 +126,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   bool is_answer_expected_ = false;  // A frame was sent after the last input.
   bool is_idle_ = false;             // liveness_timer_ measures kIdleTimeout.
   int silent_check_count_ = 0;
+  Duration expected_delay_{};
   TimePoint late_answer_time_ = TimePoint::min();  // Until then, a silence is explained by the latest late answer.
 
   Timer early_input_timer_;

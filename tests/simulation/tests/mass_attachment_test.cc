@@ -6,6 +6,8 @@
 namespace fedpool::simulation {
 namespace {
 
+uint64_t get_seed() { return GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1; }
+
 // The parameter is the time in milliseconds for which each event loop iteration of a server waits for a core.
 class StarvedServers : public testing::TestWithParam<int> {
  protected:
@@ -63,10 +65,7 @@ class StarvedServers : public testing::TestWithParam<int> {
   }
 
   std::deque<SharedProcessors> processors;
-  LoadedCluster cluster{{.seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1U,
-                         .rack_count = 6,
-                         .servers_per_rack = 4,
-                         .gateway_count = kGatewayCount}};
+  LoadedCluster cluster{{.seed = get_seed(), .rack_count = 6, .servers_per_rack = 4, .gateway_count = kGatewayCount}};
   std::vector<PoolId> pool_ids;
   size_t guest_count = 0;
 };
@@ -94,7 +93,7 @@ INSTANTIATE_TEST_SUITE_P(QueueDelays, StarvedServers, testing::Values(500, 1000,
 // A busy server, such as the manager of a large pool, gets no more processor time than an idle one on the same cores.
 TEST(StarvedServer, KeepsItsReplicasWhileItAnswers) {
   SharedProcessors core{1};
-  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 2});
+  LoadedCluster cluster({.seed = get_seed(), .rack_count = 6, .servers_per_rack = 2});
   const PoolId pool_id = cluster.create_pool(kLaxPool);
   cluster.advance_time(2min);
   cluster.get_plain_member(pool_id).get_process().set_processors(&core);

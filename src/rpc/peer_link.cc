@@ -210,7 +210,7 @@ void PeerLink::report_progress() {
 }
 
 void PeerLink::record_answer_delay(Duration delay) {
-  if (delay >= kPingInterval) late_answer_time_ = scheduler_.get_time() + std::min(2 * delay, kMaxAnswerDelay);
+  late_answer_time_ = scheduler_.get_time() + std::min(2 * delay, kMaxAnswerDelay);
 }
 
 void PeerLink::schedule_liveness_check() {

@@ -25,7 +25,8 @@ class Cli:
         self.environment["FEDPOOL_CONFIG"] = os.devnull
         self.set_write_cost(1)  # The sizes in most tests assume it.
         self.environment["FEDPOOL_HOST_RECORD_DIR"] = get_host_record_directory()
-        self.environment["XDG_CACHE_HOME"] = self.environment["FEDPOOL_HOST_RECORD_DIR"]
+        for name in ("XDG_CACHE_HOME", "XDG_STATE_HOME"):
+            self.environment[name] = self.environment["FEDPOOL_HOST_RECORD_DIR"]
         if join:
             self.environment["FEDPOOL_JOIN"] = join
         if secret_file:

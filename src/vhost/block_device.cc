@@ -40,10 +40,10 @@ BlockDevice::Queue::Queue(BlockDevice& device, uint32_t index, Virtqueue ring)
       ring(std::move(ring)),
       interrupt_timer(device.runtime_, [this, &device] { device.send_interrupt(*this); }) {}
 
-BlockDevice::BlockDevice(Runtime& runtime, client::VolumeCatalog& catalog, ExportName name,
-                         const nbd::ServerOptions& options, GuestMemory& memory, DeviceTransport& transport)
+BlockDevice::BlockDevice(Runtime& runtime, VolumeOpener open_volume, ExportName name, const nbd::ServerOptions& options,
+                         GuestMemory& memory, DeviceTransport& transport)
     : runtime_(runtime),
-      catalog_(catalog),
+      open_volume_(std::move(open_volume)),
       name_(std::move(name)),
       options_(options),
       memory_(memory),
@@ -67,7 +67,7 @@ Task<> BlockDevice::watch_volume() {
   // The first delay lets the transport finish its construction.
   for (Duration delay = 1us; !volume.ok(); delay = kRetryDelay) {
     co_await sleep_for(runtime_, delay);
-    volume = co_await catalog_.open_volume(name_);
+    volume = co_await open_volume_(name_);
     if (!volume.ok() && !is_transient(volume.status())) co_return fail(volume.status());
   }
   volume_ = *std::move(volume);
@@ -82,7 +82,7 @@ Task<> BlockDevice::watch_volume() {
     transport_.handle_size_check();
     // The volumes of a pool share one lookup, because they share the tick. A lookup grows the open volume.
     co_await sleep_until(runtime_, runtime_.get_next_tick(kSizeCheckInterval));
-    (co_await catalog_.open_volume(name_)).IgnoreError();
+    (co_await open_volume_(name_)).IgnoreError();
   }
 }
 

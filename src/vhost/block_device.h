@@ -34,8 +34,11 @@ class DeviceTransport : public client::RequestOrigin {
 // A request waits for as long as the cluster is unavailable or full, because a guest cannot recover from an I/O error.
 class BlockDevice {
  public:
+  // As VolumeCatalog::open_volume().
+  using VolumeOpener = std::function<Task<Result<std::shared_ptr<client::Volume>>>(const ExportName&)>;
+
   // Shares the limits in `options` with the NBD servers. Opens the volume in the background.
-  BlockDevice(Runtime& runtime, client::VolumeCatalog& catalog, ExportName name, const nbd::ServerOptions& options,
+  BlockDevice(Runtime& runtime, VolumeOpener open_volume, ExportName name, const nbd::ServerOptions& options,
               GuestMemory& memory, DeviceTransport& transport);
   BlockDevice(const BlockDevice&) = delete;
   BlockDevice& operator=(const BlockDevice&) = delete;
@@ -89,7 +92,7 @@ class BlockDevice {
   void send_interrupt(Queue& queue);
 
   Runtime& runtime_;
-  client::VolumeCatalog& catalog_;
+  VolumeOpener open_volume_;
   ExportName name_;
   const nbd::ServerOptions& options_;
   GuestMemory& memory_;

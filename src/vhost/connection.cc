@@ -46,7 +46,7 @@ Connection::Connection(EventLoop& loop, client::VolumeCatalog& catalog, const Ex
       socket_watch_(
           loop, socket_.get(),
           [this](uint32_t events) { events == EPOLLIN ? readable_.notify_all() : device_.fail(absl::OkStatus()); }),
-      device_(loop, catalog, name, options, memory_, *this) {
+      device_(loop, std::bind_front(&client::VolumeCatalog::open_volume, &catalog), name, options, memory_, *this) {
   socket_watch_.set_events(EPOLLIN | EPOLLRDHUP | EPOLLET);
   tasks_.spawn(serve_messages());
 }

@@ -24,7 +24,7 @@ add_simulation_library(fedpool_simulated_cluster cluster fedpool_simulated_runti
 file(GLOB cluster_test_sources CONFIGURE_DEPENDS tests/*.cc)
 if(cluster_test_sources)
   add_executable(cluster_test ${cluster_test_sources})
-  target_link_libraries(cluster_test PRIVATE fedpool_simulated_cluster fedpool_test_support)
+  target_link_libraries(cluster_test PRIVATE fedpool_simulated_cluster fedpool_history fedpool_test_support)
   set(shard_count 16)
   math(EXPR last_shard_index "${shard_count} - 1")
   foreach(shard_index RANGE ${last_shard_index})
@@ -84,6 +84,6 @@ else()
   add_planted_bug_test(
     connections "not linearizable"
     nbd.skip_probe nbd.ignore_close nbd.ignore_later_read nbd.ignore_later_write nbd.overtake_closed_connection
-    nbd.no_grace_period nbd.endless_grace_period)
+    nbd.no_grace_period nbd.endless_grace_period vhost.ignore_close)
   add_planted_bug_test(none "liveness" ignore_black_hole)
 endif()

@@ -18,9 +18,9 @@ class BlockConnection {
 
 // How a client reaches a gateway. A further protocol needs a value here, a listener in
 // SimulatedGateway::start_front_ends(), and a FrontEndConnection.
-enum class FrontEnd { kNbdUnix, kNbdTls };
+enum class FrontEnd { kNbdUnix, kNbdTls, kVhostUser };
 
-inline constexpr std::array kFrontEnds{FrontEnd::kNbdUnix, FrontEnd::kNbdTls};
+inline constexpr std::array kFrontEnds{FrontEnd::kNbdUnix, FrontEnd::kNbdTls, FrontEnd::kVhostUser};
 
 // A client's end of a connection to a front end. A request fails with kAborted if the connection ends before its
 // reply, and stays in flight if it is cancelled. Destruction closes the socket, and must follow the end or the

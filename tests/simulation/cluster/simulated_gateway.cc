@@ -25,11 +25,16 @@ void SimulatedGateway::start() {
 
 void SimulatedGateway::start_front_ends(nbd::ServerOptions options) {
   nbd_server_ = nbd::create_server(process_, *catalog_, options);
+  vhost_listener_ =
+      std::make_unique<VhostListener>(process_, *catalog_, options, get_address(FrontEnd::kVhostUser), vhost_guests_);
   nbd_options_ = std::move(options);
-  for (const FrontEnd front_end : kFrontEnds) std::ignore = nbd_server_->listen(get_address(front_end)).value();
+  for (const FrontEnd front_end : {FrontEnd::kNbdUnix, FrontEnd::kNbdTls}) {
+    std::ignore = nbd_server_->listen(get_address(front_end)).value();
+  }
 }
 
 Address SimulatedGateway::get_address(FrontEnd front_end) const {
+  if (front_end == FrontEnd::kVhostUser) return "unix:/run/vhost-" + process_.get_name();
   return front_end == FrontEnd::kNbdUnix ? "unix:/run/" + process_.get_name() : process_.get_name() + ":10809";
 }
 
@@ -41,6 +46,7 @@ void SimulatedGateway::run_at_each_start(std::function<void()> callback) {
 void SimulatedGateway::crash(CrashKind kind) {
   process_.crash(kind);
   tasks_.cancel_all();
+  vhost_listener_.reset();
   nbd_server_.reset();
   volumes_.clear();
   catalog_.reset();

@@ -6,7 +6,7 @@
 #include "directory/directory_client.h"
 #include "nbd/server.h"
 #include "rpc/endpoint_factory.h"
-#include "simulation/cluster/block_connection.h"
+#include "simulation/cluster/vhost_connection.h"
 #include "simulation/runtime/simulation.h"
 
 namespace fedpool::simulation {
@@ -33,11 +33,16 @@ class SimulatedGateway {
   void start_front_ends(nbd::ServerOptions options);
   // Starts to close their connections, as after SIGTERM.
   void shut_down_front_ends(Duration timeout) {
+    vhost_listener_.reset();
     if (nbd_server_) tasks_.spawn(nbd_server_->shut_down(timeout));
   }
   [[nodiscard]] bool has_front_ends() const { return nbd_options_.has_value(); }
   [[nodiscard]] Address get_address(FrontEnd front_end) const;
-  [[nodiscard]] size_t get_connection_count() const { return nbd_server_ ? nbd_server_->get_connection_count() : 0; }
+  [[nodiscard]] size_t get_connection_count() const {
+    return (nbd_server_ ? nbd_server_->get_connection_count() : 0) +
+           (vhost_listener_ ? vhost_listener_->get_connection_count() : 0);
+  }
+  VhostGuestTable& get_vhost_guests() { return vhost_guests_; }
 
   // The volume stays open until the gateway crashes.
   Task<Result<client::Volume*>> open_volume(std::string pool_name, std::string volume_name);
@@ -68,6 +73,8 @@ class SimulatedGateway {
   std::multimap<std::pair<std::string, std::string>, std::shared_ptr<client::Volume>> volumes_;
   std::optional<nbd::ServerOptions> nbd_options_;
   std::unique_ptr<nbd::Server> nbd_server_;
+  VhostGuestTable vhost_guests_;
+  std::unique_ptr<VhostListener> vhost_listener_;
   TaskScope tasks_;
 };
 

@@ -16,6 +16,11 @@ FrontEndClient::FrontEndClient(RunContext& context, CheckedVolume& volume)
 
 Task<Result<std::unique_ptr<FrontEndConnection>>> FrontEndClient::open_connection(SimulatedGateway& gateway,
                                                                                   FrontEnd front_end) {
+  if (front_end == FrontEnd::kVhostUser) {
+    return connect_vhost(
+        process_, gateway.get_vhost_guests(),
+        {gateway.get_address(front_end), {context_.pools.at(volume_.get_pool_id()).name, volume_.get_name()}});
+  }
   NbdClientOptions options{.address = gateway.get_address(front_end),
                            .export_name = context_.pools.at(volume_.get_pool_id()).name + "/" + volume_.get_name(),
                            .uses_structured_replies = context_.random.draw_bool(0.7)};
@@ -37,6 +42,7 @@ Task<Status> FrontEndClient::connect(SimulatedGateway& gateway, FrontEnd front_e
   record_ = &volume_.add_connection({.gateway_name = gateway.get_process().get_name(),
                                      .open_time = open_time,
                                      .gateway_activity = connection_->get_gateway_activity()});
+  front_end_ = front_end;
   status_ = absl::OkStatus();
   log_info("{} has opened connection {} to {} at time {} in {}", process_.get_name(), record_->index,
            gateway.get_address(front_end), open_time.time_since_epoch().count(),
@@ -71,6 +77,7 @@ Task<Status> FrontEndClient::wait_for_replies(Duration timeout) {
 
 Task<std::vector<TenantRequest>> FrontEndClient::end_connection(Ending ending) {
   Random& random = context_.random;
+  if (front_end_ == FrontEnd::kVhostUser && ending != Ending::kKill) ending = Ending::kClose;
   if (ending == Ending::kDisconnectAndClose || ending == Ending::kDisconnectAndWait) {
     record_->has_disconnect_request = true;
     connection_->request_disconnect();

@@ -42,6 +42,7 @@ class FrontEndClient {
   CheckedVolume& volume_;
   SimulatedProcess& process_;
   std::unique_ptr<FrontEndConnection> connection_;
+  FrontEnd front_end_{};
   ConnectionRecord* record_ = nullptr;
   Status status_;
   std::list<TenantRequest> unanswered_writes_;

@@ -27,7 +27,13 @@ void issue_credential(RunContext& context, PoolId pool_id) {
   context.credentials[pool_id] = *credential;
 }
 
-FrontEnd draw_front_end(Random& random) { return draw_element(random, kFrontEnds); }
+// virtio-blk addresses whole sectors.
+FrontEnd draw_front_end(RunContext& context) {
+  while (true) {
+    const FrontEnd front_end = draw_element(context.random, kFrontEnds);
+    if (front_end != FrontEnd::kVhostUser || context.codec.has_aligned_sectors()) return front_end;
+  }
+}
 
 Ending draw_ending(Random& random) {
   using enum Ending;
@@ -88,7 +94,7 @@ Task<> fail_over_client(Fault fault) {
   Random& random = context.random;
   FrontEndClient first(context, fault.workload.get_volume());
   FrontEndClient second(context, fault.workload.get_volume());
-  if (!(co_await first.connect(fault.gateway, draw_front_end(random), fault.duration + 1s)).ok()) co_return;
+  if (!(co_await first.connect(fault.gateway, draw_front_end(context), fault.duration + 1s)).ok()) co_return;
   Requests writes(draw_between(random, 1, 6));
   for (TenantRequest& write : writes) write = fault.workload.draw_request(/*is_write=*/true);
   if (random.draw_bool(0.7)) {
@@ -107,7 +113,7 @@ Task<> fail_over_client(Fault fault) {
 
   if (random.draw_bool(0.2)) co_await sleep_for(context.simulation, fault.duration * 3 / 4);
   const Status status =
-      co_await second.connect(draw_next_gateway(context, fault.gateway), draw_front_end(random), fault.duration + 1s);
+      co_await second.connect(draw_next_gateway(context, fault.gateway), draw_front_end(context), fault.duration + 1s);
   if (status.ok()) revisit_blocks(second, writes, random.draw_bool(0.5));
   while (!obstacles.is_empty()) co_await sleep_for(context.simulation, fault.duration / 8);
   if (!status.ok()) co_return;
@@ -169,7 +175,7 @@ Task<> run_front_end_client(RunContext& context, Workload& workload) {
   const Duration max_idle_duration = context.scenario.fault_phase_duration / 10 + 1ms;
   Requests unanswered_writes;
   for (size_t count = 0; count < kMaxConnectionsPerClient; ++count) {
-    while (!(co_await client.connect(*gateway, draw_front_end(random), timeout + 1s)).ok()) {
+    while (!(co_await client.connect(*gateway, draw_front_end(context), timeout + 1s)).ok()) {
       co_await sleep_for(context.simulation, draw_log_uniform(random, 100ms, 3s));
       gateway = &draw_next_gateway(context, *gateway);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -18,6 +19,11 @@ class SectorCodec {
 
   [[nodiscard]] uint64_t get_offset(uint64_t sector) const {
     return sector / kSectorsPerBlock * kBlockBytes + offsets_in_block_[sector % kSectorsPerBlock];
+  }
+
+  [[nodiscard]] bool has_aligned_sectors() const {
+    return std::ranges::all_of(offsets_in_block_,
+                               [](uint64_t offset) { return offset % (kBlockBytes / kSectorsPerBlock) == 0; });
   }
 
   [[nodiscard]] Buffer encode_sectors(uint64_t first_sector, std::span<const uint64_t> values) const;

@@ -1,0 +1,51 @@
+#pragma once
+
+// vhost-user in the simulator: the production BlockDevice on memory that it shares with a simulated guest. A Unix
+// socket stands for the messages and the eventfds. It carries the guest's index, and then one byte per signal.
+
+#include <list>
+
+#include "nbd/server.h"
+#include "simulation/cluster/block_connection.h"
+
+namespace fedpool::simulation {
+
+struct VhostGuest;
+// Stands for the passing of a memory file. It outlives a gateway's process.
+using VhostGuestTable = std::vector<std::weak_ptr<VhostGuest>>;
+
+// The gateway's side. Destruction closes its connections.
+class VhostListener {
+ public:
+  VhostListener(Runtime& runtime, client::VolumeCatalog& catalog, nbd::ServerOptions options, const Address& address,
+                const VhostGuestTable& guests);
+  VhostListener(const VhostListener&) = delete;
+  VhostListener& operator=(const VhostListener&) = delete;
+  ~VhostListener();
+
+  [[nodiscard]] size_t get_connection_count() const { return sessions_.size(); }
+
+ private:
+  class Session;
+
+  Runtime& runtime_;
+  client::VolumeCatalog& catalog_;
+  nbd::ServerOptions options_;
+  const VhostGuestTable& guests_;
+  std::list<std::unique_ptr<Session>> sessions_;
+  std::unique_ptr<Listener> listener_;
+};
+
+struct VhostClientOptions {
+  Address address;
+  ExportName name;
+  // If true, the guest reconnects like QEMU, and its requests wait meanwhile. If false, no write is ever sent twice, as
+  // a history with concurrent writers requires: the gateway closes the connection instead of a retry.
+  bool resends_writes = false;
+};
+
+// Waits for the gateway without a timeout. `guests` must outlive the task. The result cannot request a disconnection.
+Task<Result<std::unique_ptr<FrontEndConnection>>> connect_vhost(SimulatedProcess& process, VhostGuestTable& guests,
+                                                                VhostClientOptions options);
+
+}  // namespace fedpool::simulation

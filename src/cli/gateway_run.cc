@@ -85,8 +85,8 @@ struct VolumeService {
             {.budgets = limits.budgets, .requires_volume_id = session.arguments.is_enabled("--require-volume-id")})),
         nbd_server(nbd::create_server(runtime, *catalog,
                                       make_server_options(session.arguments, limits, std::move(route_export)))),
-        vhost_server(
-            std::make_unique<vhost::Server>(runtime, *catalog, make_server_options(session.arguments, limits))) {
+        vhost_server(std::make_unique<vhost::Server>(runtime, *catalog, *nbd_server,
+                                                     make_server_options(session.arguments, limits))) {
     runtime.enable_clock_cache();
   }
 

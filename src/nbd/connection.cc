@@ -14,6 +14,35 @@ constexpr Duration kOrphanPollInterval = 1ms;
 
 }  // namespace
 
+Task<> ExportPosition::wait_before_first_request() {
+  co_await wait_for_earlier_connections(&Transmission::handle_later_connection);
+  is_serving_ = true;
+}
+
+// The earlier connections may themselves still wait here.
+Task<> ExportPosition::wait_for_earlier_connections(void (Transmission::*notify)()) {
+  const auto get_earlier_positions = [&] {
+    return std::ranges::subrange(context_.positions_by_export.lower_bound(entry_->first), entry_);
+  };
+  const auto must_precede = [](const auto& entry) {
+    const ExportPosition& earlier = *entry.second;
+    return !earlier.is_serving_ ||
+           (earlier.transmission_ != nullptr && earlier.transmission_->has_orphaned_requests() &&
+            !FEDPOOL_PLANTED_BUG("nbd.overtake_closed_connection"));
+  };
+  while (std::ranges::any_of(get_earlier_positions(), must_precede)) {
+    for (const auto& [name, earlier] : get_earlier_positions()) {
+      if (transmission_ != nullptr && earlier->is_serving_ && earlier->transmission_ != nullptr) {
+        transmission_->inherit_progress(*earlier->transmission_);
+      }
+    }
+    co_await sleep_for(context_.runtime, kOrphanPollInterval);
+  }
+  for (const auto& [name, earlier] : get_earlier_positions()) {
+    if (earlier->transmission_ != nullptr) std::invoke(notify, *earlier->transmission_);
+  }
+}
+
 Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
                        std::function<void()> destroy)
     : context_(context), channel_(context.runtime), destroy_timer_(context.runtime, std::move(destroy)) {
@@ -70,8 +99,7 @@ Task<> Connection::run_adopted_connection(Attachment attachment) {
 
 Task<> Connection::run_transmission(Attachment attachment) {
   const std::string export_name = attachment.name.to_string();
-  const auto entry = context_.connections_by_export.emplace(export_name, this);
-  const absl::Cleanup erase_entry = [&] { context_.connections_by_export.erase(entry); };
+  ExportPosition position(context_, export_name);
   if (!pool_) pool_.emplace(context_, attachment.name.pool_name, credential_.has_value());
   if (!attachment.volume) {
     Result<std::shared_ptr<client::Volume>> volume = co_await reopen_volume(attachment);
@@ -92,11 +120,9 @@ Task<> Connection::run_transmission(Attachment attachment) {
   channel_.allow_offload(context_.runtime);
   transmission_.emplace(context_.runtime, channel_, attachment, context_.options, pool_->get_usage());
   co_await attachment.volume->wait_for_attachment_report();
-  co_await wait_for_earlier_connections(export_name, &Transmission::handle_later_connection);
-  is_serving_ = true;
-  // Over TCP, the news of an earlier close can arrive after the handshake.
-  co_await transmission_->serve_requests(
-      [&] { return wait_for_earlier_connections(export_name, &Transmission::handle_later_read); });
+  position.set_transmission(*transmission_);
+  co_await position.wait_before_first_request();
+  co_await transmission_->serve_requests([&] { return position.wait_before_first_read(); });
 }
 
 Task<Result<std::shared_ptr<client::Volume>>> Connection::reopen_volume(const Attachment& attachment) {
@@ -104,27 +130,6 @@ Task<Result<std::shared_ptr<client::Volume>>> Connection::reopen_volume(const At
     co_return absl::ResourceExhaustedError("the pool has too many connections");
   }
   co_return co_await context_.catalog.reopen_volume(attachment.name, attachment.size_bytes);
-}
-
-// A client may close after DISC without waiting for its replies, and connect again. Its new requests must not overtake
-// the old ones, which may themselves still wait here.
-Task<> Connection::wait_for_earlier_connections(const std::string& export_name, void (Transmission::*notify)()) {
-  const auto get_earlier_connections = [&] {
-    const auto [first, last] = context_.connections_by_export.equal_range(export_name);
-    const auto own_entry = std::find_if(first, last, [this](const auto& entry) { return entry.second == this; });
-    return std::ranges::subrange(first, own_entry);
-  };
-  const auto must_precede = [](const auto& entry) {
-    return !entry.second->is_serving_ || (entry.second->transmission_->has_orphaned_requests() &&
-                                          !FEDPOOL_PLANTED_BUG("nbd.overtake_closed_connection"));
-  };
-  while (std::ranges::any_of(get_earlier_connections(), must_precede)) {
-    for (const auto& [name, earlier] : get_earlier_connections()) {
-      if (earlier->is_serving_) transmission_->inherit_progress(*earlier->transmission_);
-    }
-    co_await sleep_for(context_.runtime, kOrphanPollInterval);
-  }
-  for (const auto& [name, earlier] : get_earlier_connections()) std::invoke(notify, *earlier->transmission_);
 }
 
 Task<> Connection::transfer_connection(Attachment attachment, TransferFunction transfer) {

@@ -7,15 +7,39 @@
 namespace fedpool::nbd {
 
 class Connection;
+class ExportPosition;
 
 // What the connections of one server share.
 struct ListenerContext {
   Runtime& runtime;
   client::VolumeCatalog& catalog;
   ServerOptions options;
-  IntrusiveList<Connection> unauthenticated;                      // The oldest first.
-  std::multimap<std::string, Connection*> connections_by_export;  // Each export's in the order of their handshakes.
+  IntrusiveList<Connection> unauthenticated;                        // The oldest first.
+  std::multimap<std::string, ExportPosition*> positions_by_export;  // Each export's in the order of their handshakes.
   Throttle refusal_log{10s};
+};
+
+class ExportPosition final : public ConnectionPosition {
+ public:
+  ExportPosition(ListenerContext& context, const std::string& export_name)
+      : context_(context), entry_(context.positions_by_export.emplace(export_name, this)) {}
+  ExportPosition(const ExportPosition&) = delete;
+  ExportPosition& operator=(const ExportPosition&) = delete;
+  ~ExportPosition() override { context_.positions_by_export.erase(entry_); }
+
+  // For an NBD connection, before wait_before_first_request().
+  void set_transmission(Transmission& transmission) { transmission_ = &transmission; }
+  Task<> wait_before_first_request() override;
+  Task<> wait_before_first_read() override { return wait_for_earlier_connections(&Transmission::handle_later_read); }
+
+ private:
+  // Then calls `notify` on each of them.
+  Task<> wait_for_earlier_connections(void (Transmission::*notify)());
+
+  ListenerContext& context_;
+  decltype(ListenerContext::positions_by_export)::iterator entry_;
+  Transmission* transmission_ = nullptr;  // Stays null for another protocol, whose requests end with its connection.
+  bool is_serving_ = false;
 };
 
 // One client, from the greeting to the end of transmission.
@@ -41,8 +65,6 @@ class Connection : public ListHook {
   // Opens the volume if that of `attachment` is null.
   Task<> run_transmission(Attachment attachment);
   Task<Result<std::shared_ptr<client::Volume>>> reopen_volume(const Attachment& attachment);
-  // Then calls `notify` on each of them.
-  Task<> wait_for_earlier_connections(const std::string& export_name, void (Transmission::*notify)());
   Task<> transfer_connection(Attachment attachment, TransferFunction transfer);
   Task<std::optional<Attachment>> run_handshake(bool requires_tls);
   // Returns the pool of the client's credential.
@@ -73,7 +95,6 @@ class Connection : public ListHook {
   std::optional<Credential> credential_;
   std::optional<PoolReference> pool_;
   std::optional<Transmission> transmission_;
-  bool is_serving_ = false;
   bool is_gateway_stopping_ = false;
   Timer destroy_timer_;
   TaskScope tasks_;

@@ -29,6 +29,10 @@ class ListeningServer final : public Server {
                              [this, number] { erase_connection(number); });
   }
 
+  std::unique_ptr<ConnectionPosition> add_position(const ExportName& name) override {
+    return std::make_unique<ExportPosition>(context_, name.to_string());
+  }
+
   Task<> shut_down(Duration timeout) override {
     listeners_.clear();
     for (auto& [number, connection] : connections_) connection.close_when_idle();

@@ -34,6 +34,17 @@ struct ServerOptions {
   RouteFunction route_export;
 };
 
+// A connection's position among those to its volume. An NBD client may close after DISC without waiting for its
+// replies, and connect again with any protocol. Its new requests must not overtake the old ones.
+class ConnectionPosition {
+ public:
+  virtual ~ConnectionPosition() = default;
+
+  virtual Task<> wait_before_first_request() = 0;
+  // Over TCP, the news of an earlier close can arrive after the handshake.
+  virtual Task<> wait_before_first_read() = 0;
+};
+
 // Exports each volume of a catalog under both forms of its ExportName. Destruction closes all connections and cancels
 // their requests.
 class Server {
@@ -46,6 +57,9 @@ class Server {
   virtual Result<Address> listen(const Address& address) = 0;
   // Serves a connection that another server has negotiated.
   virtual void adopt_connection(TransferredConnection connection) = 0;
+
+  // Appends a connection of another protocol. `name` must have its unique_id. The server must outlive the result.
+  virtual std::unique_ptr<ConnectionPosition> add_position(const ExportName& name) = 0;
 
   // Stops accepting connections and requests, answers the requests in progress, and closes each connection. Those that
   // are still busy after `timeout` are closed without a reply.

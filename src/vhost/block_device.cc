@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/log.h"
-#include "base/test_hooks.h"
 
 namespace fedpool::vhost {
 namespace {
@@ -40,16 +39,13 @@ BlockDevice::Queue::Queue(BlockDevice& device, uint32_t index, Virtqueue ring)
       ring(std::move(ring)),
       interrupt_timer(device.runtime_, [this, &device] { device.send_interrupt(*this); }) {}
 
-BlockDevice::BlockDevice(Runtime& runtime, VolumeOpener open_volume, ExportName name, const nbd::ServerOptions& options,
-                         GuestMemory& memory, DeviceTransport& transport)
-    : runtime_(runtime),
-      open_volume_(std::move(open_volume)),
+BlockDevice::BlockDevice(DeviceContext context, ExportName name, GuestMemory& memory, DeviceTransport& transport)
+    : context_(std::move(context)),
       name_(std::move(name)),
-      options_(options),
       memory_(memory),
       transport_(transport),
-      pool_usage_(options.usage_by_pool.acquire_value(name_.pool_name)),
-      memory_account_(options.memory_limit_bytes, *options.gateway_usage, *pool_usage_) {
+      pool_usage_(options_.usage_by_pool.acquire_value(name_.pool_name)),
+      memory_account_(options_.memory_limit_bytes, *options_.gateway_usage, *pool_usage_) {
   tasks_.spawn(watch_volume());
 }
 
@@ -67,13 +63,15 @@ Task<> BlockDevice::watch_volume() {
   // The first delay lets the transport finish its construction.
   for (Duration delay = 1us; !volume.ok(); delay = kRetryDelay) {
     co_await sleep_for(runtime_, delay);
-    volume = co_await open_volume_(name_);
+    volume = co_await context_.open_volume(name_);
     if (!volume.ok() && !is_transient(volume.status())) co_return fail(volume.status());
   }
   volume_ = *std::move(volume);
   name_.unique_id = volume_->get_unique_id();
   volume_->add_connection();
+  position_ = context_.nbd_server.add_position(name_);
   co_await volume_->wait_for_attachment_report();
+  co_await position_->wait_before_first_request();
   if (const Status status = transport_.check_volume_id(name_.unique_id); !status.ok()) co_return fail(status);
   is_ready_ = true;
   changed_.notify_all();
@@ -82,7 +80,7 @@ Task<> BlockDevice::watch_volume() {
     transport_.handle_size_check();
     // The volumes of a pool share one lookup, because they share the tick. A lookup grows the open volume.
     co_await sleep_until(runtime_, runtime_.get_next_tick(kSizeCheckInterval));
-    (co_await open_volume_(name_)).IgnoreError();
+    (co_await context_.open_volume(name_)).IgnoreError();
   }
 }
 
@@ -171,6 +169,10 @@ uint64_t BlockDevice::start_request(Queue& queue) {
 }
 
 Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, uint64_t part_bytes, uint64_t charge_bytes) {
+  if (request.operation == Operation::kRead && !has_started_read_) {
+    co_await position_->wait_before_first_read();
+    has_started_read_ = true;
+  }
   const uint64_t end = request.offset + request.length;
   for (uint64_t offset = request.offset; offset < end && request.status == VIRTIO_BLK_S_OK && !has_failed_;) {
     // Parts end at block boundaries, so that each block is updated atomically.

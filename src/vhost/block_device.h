@@ -28,18 +28,24 @@ class DeviceTransport : public client::RequestOrigin {
   virtual void close_connection(const Status& cause) = 0;
 };
 
+// The references must outlive each device.
+struct DeviceContext {
+  Runtime& runtime;
+  // As VolumeCatalog::open_volume().
+  std::function<Task<Result<std::shared_ptr<client::Volume>>>(const ExportName&)> open_volume;
+  // Of the same thread. The devices share the order of its connections, and the limits in its options.
+  nbd::Server& nbd_server;
+  const nbd::ServerOptions& options;
+};
+
 // A virtio-blk device on one volume. Performs no system calls. Destruction cancels its requests, which stay in flight
 // in their rings.
 //
 // A request waits for as long as the cluster is unavailable or full, because a guest cannot recover from an I/O error.
 class BlockDevice {
  public:
-  // As VolumeCatalog::open_volume().
-  using VolumeOpener = std::function<Task<Result<std::shared_ptr<client::Volume>>>(const ExportName&)>;
-
-  // Shares the limits in `options` with the NBD servers. Opens the volume in the background.
-  BlockDevice(Runtime& runtime, VolumeOpener open_volume, ExportName name, const nbd::ServerOptions& options,
-              GuestMemory& memory, DeviceTransport& transport);
+  // Opens the volume in the background.
+  BlockDevice(DeviceContext context, ExportName name, GuestMemory& memory, DeviceTransport& transport);
   BlockDevice(const BlockDevice&) = delete;
   BlockDevice& operator=(const BlockDevice&) = delete;
   ~BlockDevice();
@@ -91,14 +97,16 @@ class BlockDevice {
   void break_queue(Queue& queue, const Status& cause);
   void send_interrupt(Queue& queue);
 
-  Runtime& runtime_;
-  VolumeOpener open_volume_;
+  DeviceContext context_;
+  Runtime& runtime_ = context_.runtime;
   ExportName name_;
-  const nbd::ServerOptions& options_;
+  const nbd::ServerOptions& options_ = context_.options;
   GuestMemory& memory_;
   DeviceTransport& transport_;
   std::shared_ptr<client::Volume> volume_;
+  std::unique_ptr<nbd::ConnectionPosition> position_;
   bool is_ready_ = false;
+  bool has_started_read_ = false;
   bool has_failed_ = false;
   bool keeps_attachment_ = false;
 

@@ -38,15 +38,15 @@ void signal_event(const FileDescriptor& event) {
 
 }  // namespace
 
-Connection::Connection(EventLoop& loop, client::VolumeCatalog& catalog, const ExportName& name,
-                       const nbd::ServerOptions& options, FileDescriptor socket, std::function<void(Status)> destroy)
-    : loop_(loop),
+Connection::Connection(const DeviceContext& context, const ExportName& name, FileDescriptor socket,
+                       std::function<void(Status)> destroy)
+    : loop_(dynamic_cast<EventLoop&>(context.runtime)),
       socket_(std::move(socket)),
-      destroy_timer_(loop, [this, destroy = std::move(destroy)] { destroy(close_cause_.value_or(Status())); }),
+      destroy_timer_(loop_, [this, destroy = std::move(destroy)] { destroy(close_cause_.value_or(Status())); }),
       socket_watch_(
-          loop, socket_.get(),
+          loop_, socket_.get(),
           [this](uint32_t events) { events == EPOLLIN ? readable_.notify_all() : device_.fail(absl::OkStatus()); }),
-      device_(loop, std::bind_front(&client::VolumeCatalog::open_volume, &catalog), name, options, memory_, *this) {
+      device_(context, name, memory_, *this) {
   socket_watch_.set_events(EPOLLIN | EPOLLRDHUP | EPOLLET);
   tasks_.spawn(serve_messages());
 }

@@ -11,8 +11,9 @@ namespace fedpool::vhost {
 class Connection final : private DeviceTransport {
  public:
   // `destroy` is called from the event loop when the connection has ended, with the cause or OK, and must destroy it.
-  Connection(EventLoop& loop, client::VolumeCatalog& catalog, const ExportName& name, const nbd::ServerOptions& options,
-             FileDescriptor socket, std::function<void(Status)> destroy);
+  // The runtime of `context` must be an EventLoop.
+  Connection(const DeviceContext& context, const ExportName& name, FileDescriptor socket,
+             std::function<void(Status)> destroy);
 
   [[nodiscard]] bool is_disconnected() const override;
   void keep_attachment() { device_.keep_attachment(); }

@@ -10,8 +10,10 @@ constexpr size_t kMaxConnectionsPerSocket = 8;
 
 }  // namespace
 
-Server::Server(LinuxRuntime& runtime, client::VolumeCatalog& catalog, nbd::ServerOptions options)
-    : loop_(dynamic_cast<EventLoop&>(runtime)), catalog_(catalog), options_(std::move(options)) {}
+Server::Server(LinuxRuntime& runtime, client::VolumeCatalog& catalog, nbd::Server& nbd_server,
+               nbd::ServerOptions options)
+    : options_(std::move(options)),
+      context_{runtime, std::bind_front(&client::VolumeCatalog::open_volume, &catalog), nbd_server, options_} {}
 
 Server::~Server() {
   for (Entry& entry : entries_) entry.connection->keep_attachment();
@@ -29,15 +31,14 @@ void Server::handle_event(SocketEvent event) {
   const auto entry = entries_.emplace(entries_.end());
   entry->attachment = std::move(attachment);
   const auto destroy = [this, entry](const Status& cause) {  // Its last statement destroys the captures.
-    if (!cause.ok() && close_log_.try_acquire(loop_.get_time())) {
+    if (!cause.ok() && close_log_.try_acquire(context_.runtime.get_time())) {
       log_warning("closing a vhost-user connection to export={}: {}", entry->attachment->name.to_string(),
                   get_message(cause));
     }
     entries_.erase(entry);
   };
   if (is_full) return destroy(absl::ResourceExhaustedError("the socket has too many connections"));
-  entry->connection =
-      std::make_unique<Connection>(loop_, catalog_, entry->attachment->name, options_, std::move(socket), destroy);
+  entry->connection = std::make_unique<Connection>(context_, entry->attachment->name, std::move(socket), destroy);
 }
 
 }  // namespace fedpool::vhost

@@ -13,7 +13,7 @@ namespace fedpool::vhost {
 class Server {
  public:
   // The references must outlive the server.
-  Server(LinuxRuntime& runtime, client::VolumeCatalog& catalog, nbd::ServerOptions options);
+  Server(LinuxRuntime& runtime, client::VolumeCatalog& catalog, nbd::Server& nbd_server, nbd::ServerOptions options);
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   ~Server();
@@ -26,9 +26,8 @@ class Server {
     std::unique_ptr<Connection> connection;
   };
 
-  EventLoop& loop_;
-  client::VolumeCatalog& catalog_;
   nbd::ServerOptions options_;
+  DeviceContext context_;
   Throttle close_log_{10s};
   std::list<Entry> entries_;
 };

@@ -98,7 +98,8 @@ Task<> run_input(LinuxRuntime& runtime, fuzz::FuzzInput& input) {
   nbd::MemoryVolume& volume = *catalog.volume_by_pool["a"];
   volume.read_latency = 1us;
   volume.write_latency = 20us;
-  Server server(runtime, catalog, {.memory_limit_bytes = input.ConsumeBool() ? kVolumeBytes : kMiB});
+  const std::unique_ptr nbd_server = nbd::create_server(runtime, catalog);
+  Server server(runtime, catalog, *nbd_server, {.memory_limit_bytes = input.ConsumeBool() ? kVolumeBytes : kMiB});
   const auto attachment = std::make_shared<const Attachment>(Attachment{{"a", "disk"}, "fuzzer"});
   {
     std::array<int, 2> sockets{};

@@ -25,8 +25,8 @@ void SimulatedGateway::start() {
 
 void SimulatedGateway::start_front_ends(nbd::ServerOptions options) {
   nbd_server_ = nbd::create_server(process_, *catalog_, options);
-  vhost_listener_ =
-      std::make_unique<VhostListener>(process_, *catalog_, options, get_address(FrontEnd::kVhostUser), vhost_guests_);
+  vhost_listener_ = std::make_unique<VhostListener>(process_, *catalog_, *nbd_server_, options,
+                                                    get_address(FrontEnd::kVhostUser), vhost_guests_);
   nbd_options_ = std::move(options);
   for (const FrontEnd front_end : {FrontEnd::kNbdUnix, FrontEnd::kNbdTls}) {
     std::ignore = nbd_server_->listen(get_address(front_end)).value();

@@ -102,9 +102,9 @@ class VhostListener::Session final : private vhost::DeviceTransport {
     if (!guest_) co_return close_connection(absl::OkStatus());
     memory_.set_regions({{.bytes = {guest_->memory.get(), guest_->queue.get_end_address()}}});
     DeviceTransport& transport = *this;
-    device_.emplace(
-        listener_.runtime_, [this](const ExportName&) { return open_volume(); }, guest_->options.name,
-        listener_.options_, memory_, transport);
+    const vhost::DeviceContext context{listener_.runtime_, [this](const ExportName&) { return open_volume(); },
+                                       listener_.nbd_server_, listener_.options_};
+    device_.emplace(context, guest_->options.name, memory_, transport);
     while (co_await channel_.read_value<uint8_t>()) device_->handle_kick(0);
     device_->fail(absl::OkStatus());
   }
@@ -118,9 +118,9 @@ class VhostListener::Session final : private vhost::DeviceTransport {
   TaskScope tasks_;
 };
 
-VhostListener::VhostListener(Runtime& runtime, client::VolumeCatalog& catalog, nbd::ServerOptions options,
-                             const Address& address, const VhostGuestTable& guests)
-    : runtime_(runtime), catalog_(catalog), options_(std::move(options)), guests_(guests) {
+VhostListener::VhostListener(Runtime& runtime, client::VolumeCatalog& catalog, nbd::Server& nbd_server,
+                             nbd::ServerOptions options, const Address& address, const VhostGuestTable& guests)
+    : runtime_(runtime), catalog_(catalog), nbd_server_(nbd_server), options_(std::move(options)), guests_(guests) {
   const auto add_session = [this](std::unique_ptr<Stream> socket) {
     sessions_.push_back(std::make_unique<Session>(*this, std::move(socket)));
   };

@@ -17,8 +17,8 @@ using VhostGuestTable = std::vector<std::weak_ptr<VhostGuest>>;
 // The gateway's side. Destruction closes its connections.
 class VhostListener {
  public:
-  VhostListener(Runtime& runtime, client::VolumeCatalog& catalog, nbd::ServerOptions options, const Address& address,
-                const VhostGuestTable& guests);
+  VhostListener(Runtime& runtime, client::VolumeCatalog& catalog, nbd::Server& nbd_server, nbd::ServerOptions options,
+                const Address& address, const VhostGuestTable& guests);
   VhostListener(const VhostListener&) = delete;
   VhostListener& operator=(const VhostListener&) = delete;
   ~VhostListener();
@@ -30,6 +30,7 @@ class VhostListener {
 
   Runtime& runtime_;
   client::VolumeCatalog& catalog_;
+  nbd::Server& nbd_server_;
   nbd::ServerOptions options_;
   const VhostGuestTable& guests_;
   std::list<std::unique_ptr<Session>> sessions_;

@@ -235,8 +235,9 @@ Status Connection::map_file_range(const Message& message, std::unique_ptr<Mapped
   const std::optional range = message.get_value<FileRange>();
   if (!range || message.descriptors.size() != 1) return make_message_error(message);
   Result<std::unique_ptr<MappedFile>> mapped = MappedFile::create(message.descriptors.front().get(), *range, memory_);
-  if (mapped.ok()) file = *std::move(mapped);
-  return mapped.status();
+  FEDPOOL_RETURN_IF_ERROR(mapped.status());
+  file = *std::move(mapped);
+  return absl::OkStatus();
 }
 
 Status Connection::set_ring_state(const Message& message) {

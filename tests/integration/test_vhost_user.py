@@ -252,6 +252,7 @@ def test_attachment_stays_pinned(
 ) -> None:
     guest.write_bytes(0, b"x" * 4096)
     cluster.cli.run("volume", "delete", volume, "--force")
+    wait_until(lambda: guest.run_request(Request.READ, 0, (DATA_ADDRESS, 4096)) == STATUS_IO_ERROR, "an I/O error")
     cluster.cli.run("volume", "create", volume, f"--size={VOLUME_BYTES}B")
     restart_gateway(cluster)
     new_guest = FrontEnd(stack)

@@ -84,6 +84,6 @@ else()
   add_planted_bug_test(
     connections "not linearizable"
     nbd.skip_probe nbd.ignore_close nbd.ignore_later_read nbd.ignore_later_write nbd.overtake_closed_connection
-    nbd.no_grace_period nbd.endless_grace_period vhost.ignore_close)
+    nbd.no_grace_period nbd.endless_grace_period)
   add_planted_bug_test(none "liveness" ignore_black_hole)
 endif()

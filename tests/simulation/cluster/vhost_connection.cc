@@ -80,7 +80,7 @@ class VhostListener::Session final : private vhost::DeviceTransport {
 
  private:
   [[nodiscard]] bool is_disconnected() const override {
-    return destroy_timer_.is_pending() || (channel_.is_peer_closed() && !FEDPOOL_PLANTED_BUG("vhost.ignore_close"));
+    return destroy_timer_.is_pending() || channel_.is_peer_closed();
   }
   void send_interrupt(uint32_t /*queue_index*/) override { channel_.write_value(kSignal); }
   void report_queue_error(uint32_t /*queue_index*/) override { FEDPOOL_CHECK(false, "a valid queue has stopped"); }

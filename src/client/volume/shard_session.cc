@@ -28,15 +28,6 @@ constexpr Duration kWriteArrivalDelay = 1s;
 // A new admission lets the epoch be handed over in between.
 bool should_repeat_read(const Status& status) { return absl::IsCancelled(status) || absl::IsUnavailable(status); }
 
-// Whether a read may return `extents` as they are.
-bool is_committed(const Ownership& ownership, const ExtentList& extents) {
-  const replication::CommitState& commit_state = ownership.get_state().commit_state;
-  return !ownership.has_ended() && !commit_state.has_aborted_writes() &&
-         std::ranges::all_of(extents, [&](const Extent& extent) {
-           return extent.version <= commit_state.get_watermark() && !commit_state.find_unreadable_blocks(extent);
-         });
-}
-
 bool can_send_again(const SentWrite& write, const Ownership& ownership) {
   const bool is_renewal =
       replication::get_config_number(write.version.epoch) != replication::get_config_number(ownership.get_epoch());
@@ -58,34 +49,27 @@ void append_contents(BlockContents& whole, BlockRange blocks, const BlockContent
 
 }  // namespace
 
-Task<Result<BlockContents>> ShardSession::run_read(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options,
-                                                   Ownership* held_epoch) {
+Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumRead::Mode mode,
+                                                      RequestOptions options) {
   while (true) {
-    std::optional<Result<EpochController::Admission>> admission;
-    if (held_epoch == nullptr) {
-      admission.emplace(epochs_.can_start_request() ? epochs_.start_request()
-                                                    : co_await epochs_.admit_request(options.deadline));
-      if (!admission->ok()) co_return admission->status();
-    }
-    Ownership& ownership = admission ? *(*admission)->ownership : *held_epoch;
-    while (!ownership.has_ended() && overtake_preceding_writes(ownership, blocks)) {
-      FEDPOOL_COVER("client.read_waits_for_earlier_connection");
-      co_await ownership.get_readable_condition().wait();
-    }
-    Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
-    if (contents.ok() && !is_committed(ownership, contents->extents)) {
-      if (Status status = co_await make_returnable(ownership, *contents, mode, options); !status.ok()) {
-        contents = std::move(status);
-      }
-    }
-    if (held_epoch != nullptr || !should_repeat_read(contents.status())) co_return contents;
+    const Result<EpochController::Admission> admission =
+        epochs_.can_start_request() ? epochs_.start_request() : co_await epochs_.admit_request(options.deadline);
+    if (!admission.ok()) co_return admission.status();
+    Result<BlockContents> contents = co_await read_in_epoch(*admission->ownership, blocks, mode, options);
+    if (!should_repeat_read(contents.status())) co_return contents;
   }
 }
 
-Task<Status> ShardSession::make_returnable(Ownership& ownership, BlockContents& contents, QuorumRead::Mode mode,
-                                           const RequestOptions& options) {
+Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
+                                                        const RequestOptions& options) {
+  while (!ownership.has_ended() && overtake_preceding_writes(ownership, blocks)) {
+    FEDPOOL_COVER("client.read_waits_for_earlier_connection");
+    co_await ownership.get_readable_condition().wait();
+  }
   const replication::CommitState& commit_state = ownership.get_state().commit_state;
-  for (const Extent& extent : contents.extents) {
+  Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
+  if (!contents.ok()) co_return contents;
+  for (const Extent& extent : contents->extents) {
     const std::optional<BlockRange> unsettled = commit_state.find_unreadable_blocks(extent);
     if (unsettled) {
       FEDPOOL_COVER("client.void_version_required");
@@ -101,21 +85,21 @@ Task<Status> ShardSession::make_returnable(Ownership& ownership, BlockContents& 
   const auto is_pending = [&](const Extent& extent) {
     return find_pending_write(ownership, extent.version) != nullptr;
   };
-  if (std::ranges::any_of(contents.extents, is_pending) && !FEDPOOL_PLANTED_BUG("read_uncommitted_write")) {
-    co_await skip_pending_writes(ownership, contents, mode, options);
+  if (std::ranges::any_of(contents->extents, is_pending) && !FEDPOOL_PLANTED_BUG("read_uncommitted_write")) {
+    co_await skip_pending_writes(ownership, *contents, mode, options);
   }
   if (commit_state.has_aborted_writes() && !ownership.has_ended()) {
-    if (const std::optional<replication::CommitState> sealed = plan_deferred_aborts(commit_state, contents.extents)) {
+    if (const std::optional<replication::CommitState> sealed = plan_deferred_aborts(commit_state, contents->extents)) {
       FEDPOOL_COVER("client.deferred_write_aborted");
       FEDPOOL_CO_RETURN_IF_ERROR(co_await seal_members(ownership, *sealed));
     }
   }
   if (ownership.has_ended()) co_return make_epoch_ended_error();
-  for (const Extent& extent : contents.extents) {
+  for (const Extent& extent : contents->extents) {
     FEDPOOL_CHECK(!commit_state.is_void(extent.version), "epoch={:x} would return the void version {:x}.{}",
                   ownership.get_epoch(), extent.version.epoch, extent.version.sequence);
   }
-  co_return absl::OkStatus();
+  co_return contents;
 }
 
 void ShardSession::record_new_connection() {
@@ -343,7 +327,7 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
   if (edges.size() == 2 && blocks.size() <= 2) edges = {blocks};
   Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
   for (const BlockRange edge : edges) {
-    const Result<BlockContents> contents = co_await run_read(edge, QuorumRead::Mode::kData, options, &ownership);
+    const Result<BlockContents> contents = co_await read_in_epoch(ownership, edge, QuorumRead::Mode::kData, options);
     if (!contents.ok()) co_return contents.status();
     replication::copy_blocks(contents->data, data, edge.begin - blocks.begin);
   }

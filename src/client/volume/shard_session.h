@@ -24,9 +24,7 @@ class ShardSession {
  public:
   ShardSession(ShardLocator& locator, VolumeId volume_id) : locator_(locator), epochs_(locator, volume_id) {}
 
-  Task<Result<BlockContents>> read_blocks(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options) {
-    return run_read(blocks, mode, options, nullptr);
-  }
+  Task<Result<BlockContents>> read_blocks(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options);
   Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
   // If true, `blocks` had never been written at an instant during the call. False may also mean that this is unknown.
   Task<Result<bool>> is_unwritten(BlockRange blocks, RequestOptions options);
@@ -64,12 +62,9 @@ class ShardSession {
   // `merged` is null unless the write is partial.
   Task<Status> run_write(ShardWrite write, RequestOptions options, const RequestOrigin& origin,
                          RangeLock::MergedWrites* merged);
-  // With `held_epoch`, makes one attempt under the caller's admission, and fails as QuorumRead::read_contents().
-  Task<Result<BlockContents>> run_read(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options,
-                                       Ownership* held_epoch);
-  // Waits for the unfinished writes among `contents`, or replaces them. This and the next fail likewise.
-  Task<Status> make_returnable(Ownership& ownership, BlockContents& contents, QuorumRead::Mode mode,
-                               const RequestOptions& options);
+  // Both fail as QuorumRead::read_contents().
+  Task<Result<BlockContents>> read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
+                                            const RequestOptions& options);
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                            const RequestOptions& options);
   // For the writes of `blocks` that precede a connection: invalidates the running checks of their origins, and returns

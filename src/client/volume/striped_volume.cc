@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <array>
+#include <algorithm>
 #include <numeric>
 
 #include "base/byte_queue.h"
@@ -67,7 +67,7 @@ VolumeRequest StripedVolume::start_request(const RequestOrigin* writer, uint64_t
 }
 
 template <typename Operation>
-Task<Status> StripedVolume::run_pieces(size_t count, Operation operation) {
+Task<Status> StripedVolume::run_pieces(size_t count, const Operation& operation) {
   return count == 1 ? operation(0) : run_until_failure(pool_->get_runtime(), count, kMaxConcurrentPieces, operation);
 }
 
@@ -171,11 +171,11 @@ Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const
   const uint64_t end = offset + length;
   const uint64_t head_end = std::min(end, round_up(offset, kBlockBytes));
   const uint64_t tail_begin = std::max(head_end, end - end % kBlockBytes);
-  const std::array boundaries{offset, head_end, tail_begin, end};
-  co_return co_await run_until_failure(pool_->get_runtime(), 3, 3, [&](size_t index) -> Task<Status> {
+  absl::InlinedVector<uint64_t, 4> boundaries{offset, head_end, tail_begin, end};
+  boundaries.erase(std::ranges::unique(boundaries).begin(), boundaries.end());
+  co_return co_await run_pieces(boundaries.size() - 1, [&](size_t index) -> Task<Status> {
     const uint64_t part_offset = boundaries[index];
     const uint64_t part_length = boundaries[index + 1] - part_offset;
-    if (part_length == 0) co_return absl::OkStatus();
     std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(part_offset, part_length));
     std::erase_if(ranges, [&](const ShardRange& range) {
       return std::ranges::binary_search(unwritten_shards, range.shard_index);

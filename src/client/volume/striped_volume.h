@@ -68,9 +68,10 @@ class StripedVolume final : public Volume, public MapHolder {
   [[nodiscard]] Piece get_piece(const PieceLayout& layout, size_t index) const;
   // `writer` is null for a read.
   VolumeRequest start_request(const RequestOrigin* writer, uint64_t payload_bytes);
-  // Returns the task `operation(index)` for a single piece, or else one that runs `count` of them.
+  // Returns the task `operation(index)` for a single piece, or else one that runs `count` of them. If `operation` is a
+  // coroutine, it must outlive the task.
   template <typename Operation>
-  Task<Status> run_pieces(size_t count, Operation operation);
+  Task<Status> run_pieces(size_t count, const Operation& operation);
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
   Task<Status> read_piece(VolumeRequest& request, Piece piece, Buffer& output);
   Task<Status> write_piece(VolumeRequest& request, uint32_t shard_index, ShardWrite write, double io_units);

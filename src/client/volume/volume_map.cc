@@ -58,6 +58,7 @@ ShardRange VolumeMap::map_stripe(BlockRange blocks) const {
 }
 
 std::vector<ShardRange> VolumeMap::map_range(BlockRange blocks) const {
+  if (!blocks.empty() && clip_to_stripe(blocks) == blocks) return {map_stripe(blocks)};
   std::map<uint32_t, BlockRange> blocks_by_shard;
   for (const Segment& segment : segments_) {
     const BlockRange part = blocks.intersect(segment.blocks);

@@ -35,7 +35,7 @@ Task<bool> probe_unwritten_blocks(Ownership& ownership, BlockRange blocks, Reque
   const MemberSet sharing = route.find_with_unsent_frames(route.get_replicas());
   probes.send_request(*MemberIndices(sharing.any() ? sharing : route.get_replicas()));
   while (!detector.has_version && !ownership.has_ended() && probes.get_failed().none()) {
-    if (probes.get_pending().none()) {
+    if (probes.get_pending().none() || FEDPOOL_PLANTED_BUG("probe_only_read_quorum")) {
       for (const size_t index : MemberIndices(probes.get_unsent())) probes.send_request(index);
       if (probes.get_failed().any()) break;
     }

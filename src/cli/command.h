@@ -23,12 +23,14 @@ enum class ValueType {
   kHost,
   kAddress,
   kAddressList,
-  kChoice,  // One of the alternatives that Parameter::value_name separates with '|'.
+  kAttachmentList,  // "POOL/VOLUME[/ID]=PATH", separated by commas.
+  kChoice,          // One of the alternatives that Parameter::value_name separates with '|'.
   kCount,
   kPercent,
   kSize,
   kByteRate,
   kDuration,
+  kWriteCost,  // See market::parse_write_cost().
 };
 
 struct Parameter {

@@ -11,8 +11,12 @@ namespace fedpool::client {
 // One read, write or zeroing of a volume, from its arrival to its result.
 struct VolumeRequest : PoolSession::PendingRequest {
   VolumeRequest(PoolSession& pool, ShardSessions& sessions, const RequestOrigin* writer, Duration timeout,
-                bool is_large)
-      : PendingRequest(pool, writer), sessions(sessions), timeout(timeout), is_large(is_large) {}
+                uint64_t payload_bytes, bool is_large)
+      : PendingRequest(pool, writer),
+        sessions(sessions),
+        timeout(timeout),
+        payload_bytes(payload_bytes),
+        is_large(is_large) {}
 
   // Reports the request to the pool's manager.
   void record_result(const Status& status) {
@@ -22,7 +26,8 @@ struct VolumeRequest : PoolSession::PendingRequest {
 
   ShardSessions& sessions;
   Duration timeout;  // Of each piece, from its admission.
-  bool is_large;     // Its pieces pass the BulkWindow.
+  uint64_t payload_bytes;
+  bool is_large;  // Its pieces pass the BulkWindow.
 };
 
 // Takes one piece of a request through the queues of its pool, and holds its share of them until it is destroyed:

@@ -62,6 +62,21 @@ class CostHarness : public StoreHarness {
     return device.get_counters().read_units / kReadCount;
   }
 
+  // Checks the data of each block's highest version up to `last_epoch`, as far as that is retained. Returns how many
+  // of them are retained.
+  uint64_t verify_blocks(uint64_t last_epoch) {
+    const auto filter = [&](Version version, uint64_t /*block_index*/) {
+      return version.epoch > last_epoch ? WriteVisibility::kSkipped : WriteVisibility::kVisible;
+    };
+    uint64_t retained_count = 0;
+    for (BlockRange blocks{0, 1}; blocks.end <= block_count_; blocks = {blocks.end, blocks.end + 1}) {
+      const BlockData block = simulation.run_task(store->read_prior_blocks(kObject, blocks, filter)).value();
+      EXPECT_TRUE(to_text(block.data) == to_text(make_data(kObject, blocks, block.extents.at(0).version)));
+      retained_count += block.extents == list_extents(kObject, blocks) ? 0 : 1;
+    }
+    return retained_count;
+  }
+
   // Makes the present versions those of an earlier epoch, which no later watermark releases.
   void start_epoch() { version_ = {version_.epoch + 1, 0}; }
 
@@ -120,6 +135,24 @@ TEST(StoreCostTest, RetainedBlocksStayWhereTheyAreAndAddLittleCost) {
   }
   EXPECT_GT(replaced_count, 0);
   EXPECT_GT(harness.store->get_usage(kObject.grant_id).retained_bytes, to_byte_count(1100));
+}
+
+TEST(StoreCostTest, WriteBacksOverwriteNoRetainedBlockAcrossPowerLosses) {
+  CostHarness harness(80, History::kAged);
+  harness.start_epoch();
+  harness.retains_versions = true;
+  uint64_t& replaced_count = test_hooks::get_coverage_counts().at("store.retained_home_replaced") = 0;
+  harness.measure_writes(4, 330, kBatchWrites);
+  EXPECT_GT(replaced_count, 0);
+  for (int round = 0; round < 5; ++round) {
+    const ExtentList extents = harness.list_extents();
+    ASSERT_OK(harness.restart());
+    EXPECT_TRUE(harness.list_extents() == extents);
+    EXPECT_EQ(harness.verify_blocks(UINT64_MAX), 0);
+    EXPECT_GT(harness.verify_blocks(/*last_epoch=*/2), 1100);
+    harness.simulation.advance_time(30s + round * 20ms);  // Defragmentation starts.
+    harness.measure_writes(2, 20, kBatchWrites);
+  }
 }
 
 }  // namespace

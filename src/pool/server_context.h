@@ -4,6 +4,7 @@
 #include "health/peer_monitor.h"
 #include "market/auction.h"
 #include "pool/pool.pb.h"
+#include "pool/snapshots/task_runner.h"
 #include "pool/stop_announcements.h"
 #include "rpc/method_set.h"
 #include "rpc/retry_policy.h"
@@ -41,6 +42,7 @@ struct ServerContext {
   uint64_t metadata_capacity_bytes;
   TimePoint restart_time;  // When this process started; TimePoint::min() if its disk was empty then.
   StopAnnouncements stop_announcements = {};
+  TaskRunner* task_runner = nullptr;  // Without one, the managers refuse snapshots.
 
   [[nodiscard]] const proto::ServerRef& get_local_server() const { return monitor.get_local_state().server; }
 

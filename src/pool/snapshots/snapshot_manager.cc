@@ -1,0 +1,193 @@
+#include "pool/snapshots/snapshot_manager.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/quantity.h"
+#include "pool/manager/change_confirmation.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr Duration kLockTimeout = 30s;
+constexpr int kMaxCutAttemptCount = 3;
+constexpr Duration kCutTimeout = 8s;
+// A cleanup that is cut short keeps its progress.
+constexpr Duration kCleanupTimeout = 10min;
+constexpr Duration kMinCleanupRetryDelay = 1s;
+constexpr Duration kMaxCleanupRetryDelay = 1min;
+constexpr size_t kMaxCleanupTaskCount = 16;
+
+}  // namespace
+
+SnapshotManager::SnapshotManager(ManagerContext& context, TaskRunner& local_runner, ChangeCommitter commit_change)
+    : context_(context), commit_change_(std::move(commit_change)), dispatcher_(context.server.runtime, local_runner) {
+  tasks_.spawn(resume_cleanups());
+}
+
+bool SnapshotManager::is_any_locked(const VolumeIds& volume_ids) const {
+  return std::ranges::any_of(volume_ids, [&](VolumeId volume_id) { return locked_ids_.contains(volume_id); });
+}
+
+proto::SnapshotTask SnapshotManager::make_task(proto::SnapshotTask::Kind kind, uint64_t revision) const {
+  proto::SnapshotTask task;
+  task.set_pool_id(context_.state.get_header().pool_id());
+  task.set_kind(kind);
+  task.set_revision(revision);
+  return task;
+}
+
+ResponseTask<proto::CreateSnapshotRequest> SnapshotManager::handle_request(proto::CreateSnapshotRequest request) {
+  VolumeIds volume_ids;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change_([&]() -> Result<proto::PoolCommand> {
+    const Result<VolumeIds> resolved_ids = resolve_targets(context_.state, request);
+    FEDPOOL_RETURN_IF_ERROR(resolved_ids.status());
+    volume_ids = *resolved_ids;
+    return proto::PoolCommand();
+  }));
+  const Result<uint64_t> snapshot_id = co_await create_with_lock(request, volume_ids);
+  // A caller that repeats an unconfirmed creation takes kAlreadyExists for its confirmation.
+  if (!snapshot_id.ok() && !absl::IsAlreadyExists(snapshot_id.status())) co_return snapshot_id.status();
+  const Confirmation confirmation = co_await confirm_catalog(context_);
+  FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(snapshot_id.status());
+  proto::CreateSnapshotRequest::Response response;
+  response.set_snapshot_id(*snapshot_id);
+  response.set_warning(*confirmation);
+  co_return response;
+}
+
+Task<Result<uint64_t>> SnapshotManager::create_with_lock(const proto::CreateSnapshotRequest& request,
+                                                         const VolumeIds& volume_ids) {
+  for (const TimePoint deadline = context_.get_time() + kLockTimeout; is_any_locked(volume_ids);) {
+    if (co_await volumes_unlocked_.wait_until(deadline)) continue;
+    co_return absl::AbortedError(fmt::format("other snapshots of these volumes have been in progress for {}",
+                                             format_duration(kLockTimeout)));
+  }
+  locked_ids_.insert(volume_ids.begin(), volume_ids.end());
+  // Only the end of the manager cancels this task, so the locks need no guard.
+  const Result<uint64_t> snapshot_id = co_await create_snapshots(request, volume_ids);
+  if (!snapshot_id.ok()) {
+    // After a failure, clean_volume() removes the records.
+    (co_await context_.log.commit_command([&] { return make_abort_command(context_.state, volume_ids); }))
+        .IgnoreError();
+  }
+  for (const VolumeId volume_id : volume_ids) {
+    locked_ids_.erase(volume_id);
+    maybe_start_cleanup(volume_id);
+  }
+  volumes_unlocked_.notify_all();
+  co_return snapshot_id;
+}
+
+Task<Result<uint64_t>> SnapshotManager::create_snapshots(const proto::CreateSnapshotRequest& request,
+                                                         const VolumeIds& volume_ids) {
+  const ReplicatedState& state = context_.state;
+  Status status;
+  for (int attempt = 1; attempt <= kMaxCutAttemptCount; ++attempt) {
+    proto::SnapshotTask task;
+    std::optional<uint64_t> created_id;
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change_([&] {
+      created_id = find_created_snapshot(state, request);
+      Result<proto::PoolCommand> command =
+          make_begin_command(state, request, context_.server.runtime.get_wall_time().time_since_epoch() / 1ms);
+      task = make_task(proto::SnapshotTask::CUT, state.get_snapshot().revision() + 1);
+      if (command.ok()) *task.mutable_volumes() = command->volumes();
+      return command;
+    }));
+    if (created_id) co_return *created_id;
+    if (const Confirmation confirmation = co_await confirm_catalog(context_); !confirmation.ok())
+      co_return absl::FailedPreconditionError("no snapshot was taken: " + get_message(confirmation.status()));
+    // A gateway that reaches the manager may be unable to reach a shard.
+    status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/attempt < kMaxCutAttemptCount, kCutTimeout);
+    if (!status.ok()) continue;
+    status = co_await commit_change_([&] { return make_complete_command(state, volume_ids, task.revision()); });
+    if (status.ok()) co_return task.revision();
+    if (!absl::IsAborted(status)) co_return status;
+  }
+  // The caller would take some of a runner's codes for an unknown outcome.
+  co_return Status(absl::IsResourceExhausted(status) ? status.code() : absl::StatusCode::kAborted,
+                   fmt::format("no snapshot was taken in {} attempts: {}", kMaxCutAttemptCount, get_message(status)));
+}
+
+ResponseTask<proto::DeleteSnapshotRequest> SnapshotManager::handle_request(proto::DeleteSnapshotRequest request) {
+  const Status status = co_await commit_change_([&] { return make_delete_command(context_.state, request); });
+  if (const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name()))
+    maybe_start_cleanup(VolumeId{volume->volume_id()});
+  // A caller that repeats an unconfirmed deletion takes kNotFound for its confirmation.
+  if (!status.ok() && !absl::IsNotFound(status)) co_return status;
+  const Confirmation confirmation = co_await confirm_catalog(context_);
+  FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  proto::DeleteSnapshotRequest::Response response;
+  response.set_warning(*confirmation);
+  co_return response;
+}
+
+ResponseTask<proto::PollTasksRequest> SnapshotManager::handle_request(proto::PollTasksRequest request) {
+  co_return co_await dispatcher_.poll_tasks(std::move(request));
+}
+
+ResponseTask<proto::FinishTaskRequest> SnapshotManager::handle_request(proto::FinishTaskRequest request) {
+  dispatcher_.finish_task(request);
+  co_return proto::FinishTaskRequest::Response();
+}
+
+Task<> SnapshotManager::resume_cleanups() {
+  co_await sleep_for(context_.server.runtime, 0s);  // The constructor runs inside the group's callback.
+  while (context_.needs_recovery()) co_await context_.changed.wait();
+  for (const proto::VolumeLayout& volume : context_.state.get_snapshot().volumes())
+    maybe_start_cleanup(VolumeId{volume.volume_id()});
+}
+
+bool SnapshotManager::is_cleanup_due(VolumeId volume_id) const {
+  const proto::VolumeLayout* volume = context_.state.find_volume(volume_id);
+  // The end of a creation starts the cleanup again.
+  return context_.state.get_phase() == proto::PoolHeader::ACTIVE && !context_.needs_recovery() && volume != nullptr &&
+         !locked_ids_.contains(volume_id) && (has_pending_snapshot(*volume) || needs_cleanup(context_.state, *volume));
+}
+
+void SnapshotManager::maybe_start_cleanup(VolumeId volume_id) {
+  if (is_cleanup_due(volume_id) && cleaning_ids_.insert(volume_id).second) tasks_.spawn(clean_volume(volume_id));
+}
+
+Task<> SnapshotManager::clean_volume(VolumeId volume_id) {
+  co_await sleep_for(context_.server.runtime, 0s);  // The caller may be iterating over the state.
+  for (Duration retry_delay = kMinCleanupRetryDelay; is_cleanup_due(volume_id);) {
+    Status status = co_await context_.log.commit_command([&] {
+      return is_cleanup_due(volume_id) ? make_abort_command(context_.state, {volume_id}) : proto::PoolCommand();
+    });
+    if (status.ok()) status = co_await run_cleanup_task(volume_id);
+    if (status.ok()) continue;
+    log_warning("pool {}: cannot free the deleted snapshots of volume_id={}: {}", context_.state.get_header().name(),
+                to_number(volume_id), get_message(status));
+    co_await sleep_for(context_.server.runtime, context_.server.runtime.get_random().add_jitter(retry_delay));
+    retry_delay = std::min(2 * retry_delay, kMaxCleanupRetryDelay);
+  }
+  cleaning_ids_.erase(volume_id);
+}
+
+Task<Status> SnapshotManager::run_cleanup_task(VolumeId volume_id) {
+  while (cleanup_task_count_ >= kMaxCleanupTaskCount) co_await cleanup_task_ended_.wait();
+  ++cleanup_task_count_;
+  const absl::Cleanup admit_next_task = [this] {
+    --cleanup_task_count_;
+    cleanup_task_ended_.notify_one();
+  };
+  // A revision above that of a cut in progress would make the shards refuse the cut.
+  if (!is_cleanup_due(volume_id)) co_return absl::OkStatus();
+  const uint64_t revision = context_.state.get_snapshot().revision();
+  proto::SnapshotTask task = make_task(proto::SnapshotTask::CLEANUP, revision);
+  *task.add_volumes() = *context_.state.find_volume(volume_id);
+  FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
+  Status status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/true, kCleanupTimeout);
+  if (!status.ok()) status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/false, kCleanupTimeout);
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  co_return co_await context_.log.commit_command(
+      [&] { return make_cleanup_command(context_.state, volume_id, revision); });
+}
+
+}  // namespace fedpool::pool

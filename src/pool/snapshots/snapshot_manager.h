@@ -1,0 +1,58 @@
+#pragma once
+
+#include <concepts>
+#include <functional>
+
+#include "base/task_scope.h"
+#include "pool/manager/manager_context.h"
+#include "pool/snapshots/snapshot_commands.h"
+#include "pool/snapshots/task_dispatcher.h"
+
+namespace fedpool::pool {
+
+template <typename Request>
+concept SnapshotRequest =
+    std::same_as<Request, proto::CreateSnapshotRequest> || std::same_as<Request, proto::DeleteSnapshotRequest> ||
+    std::same_as<Request, proto::PollTasksRequest> || std::same_as<Request, proto::FinishTaskRequest>;
+
+// The part of a manager that creates and deletes snapshots. See journal/snapshots.md.
+// Invariant: no task starts before a catalog with its revision is confirmed.
+// Invariant: a PENDING record of a volume that is not locked belongs to no request, and is about to be removed.
+class SnapshotManager {
+ public:
+  // Commits a change after the checks of the pool's phase, the leadership and the metadata space.
+  using ChangeCommitter = std::function<Task<Status>(PoolLog::CommandFactory)>;
+
+  SnapshotManager(ManagerContext& context, TaskRunner& local_runner, ChangeCommitter commit_change);
+
+  // The tasks must end before the object is destroyed.
+  ResponseTask<proto::CreateSnapshotRequest> handle_request(proto::CreateSnapshotRequest request);
+  ResponseTask<proto::DeleteSnapshotRequest> handle_request(proto::DeleteSnapshotRequest request);
+  ResponseTask<proto::PollTasksRequest> handle_request(proto::PollTasksRequest request);
+  ResponseTask<proto::FinishTaskRequest> handle_request(proto::FinishTaskRequest request);
+
+ private:
+  [[nodiscard]] bool is_any_locked(const VolumeIds& volume_ids) const;
+  [[nodiscard]] proto::SnapshotTask make_task(proto::SnapshotTask::Kind kind, uint64_t revision) const;
+  // Returns the snapshot_id. May leave PENDING records if it fails.
+  Task<Result<uint64_t>> create_snapshots(const proto::CreateSnapshotRequest& request, const VolumeIds& volume_ids);
+  Task<Result<uint64_t>> create_with_lock(const proto::CreateSnapshotRequest& request, const VolumeIds& volume_ids);
+  Task<> resume_cleanups();
+  void maybe_start_cleanup(VolumeId volume_id);
+  [[nodiscard]] bool is_cleanup_due(VolumeId volume_id) const;
+  Task<> clean_volume(VolumeId volume_id);
+  Task<Status> run_cleanup_task(VolumeId volume_id);
+
+  ManagerContext& context_;
+  ChangeCommitter commit_change_;
+  TaskDispatcher dispatcher_;
+  // The volumes with a creation in progress. A shard would refuse the older of two cuts that arrive out of order.
+  VolumeIds locked_ids_;
+  Condition volumes_unlocked_{context_.server.runtime};
+  VolumeIds cleaning_ids_;  // Those with a clean_volume().
+  size_t cleanup_task_count_ = 0;
+  Condition cleanup_task_ended_{context_.server.runtime};
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::pool

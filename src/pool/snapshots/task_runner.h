@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/status.h"
+#include "base/task.h"
+
+namespace fedpool::proto {
+class SnapshotTask;
+}  // namespace fedpool::proto
+
+namespace fedpool::pool {
+
+// The data path's side of snapshots. Tasks may run concurrently, twice, arbitrarily late, and may be cancelled at any
+// suspension point. Each passes its revision and its volume's PENDING and READY snapshots to
+// replication::ControlBlock::apply_catalog() or add_cut(), in every shard of its volumes.
+class TaskRunner {
+ public:
+  virtual ~TaskRunner() = default;
+
+  // A CUT succeeds only if this call has itself committed the cuts of one instant to every shard.
+  // A CLEANUP succeeds only if every shard has committed a control block with at least the task's revision, and with
+  // only visible cuts.
+  virtual Task<Status> run_task(const proto::SnapshotTask& task) = 0;
+};
+
+}  // namespace fedpool::pool

@@ -129,7 +129,8 @@ Status ControlBlock::add_cut(uint64_t snapshot_id, Version version, uint64_t slo
                              const SnapshotIds& snapshot_ids) {
   ControlBlock changed = *this;
   if (!changed.apply_catalog(snapshot_id, snapshot_ids))
-    return absl::AbortedError(fmt::format("snapshot_id={} is not above the applied revision={}", snapshot_id, revision_));
+    return absl::AbortedError(
+        fmt::format("snapshot_id={} is not above the applied revision={}", snapshot_id, revision_));
   if (!cuts_.empty() && version < cuts_.back().version) {
     return absl::AbortedError(fmt::format("the cut of snapshot_id={} is below that of snapshot_id={}", snapshot_id,
                                           cuts_.back().snapshot_id));

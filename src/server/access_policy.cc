@@ -4,6 +4,7 @@
 #include "consensus/consensus.pb.h"
 #include "directory/directory.pb.h"
 #include "membership/gateway_access.h"
+#include "pool/snapshots/snapshots.pb.h"
 #include "replication/replication.pb.h"
 #include "server/change_description.h"
 
@@ -24,7 +25,8 @@ bool is_gateway_method(uint32_t method_id) {
   const bool is_monitoring =
       is_one_of<proto::GetPoolStatusRequest, proto::RelayPoolStatusRequest, proto::ListPoolEventsRequest,
                 proto::GetDrainStatusRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest>(method_id);
-  return is_data_path || is_lookup || is_monitoring;
+  const bool is_task_runner = is_one_of<proto::PollTasksRequest, proto::FinishTaskRequest>(method_id);
+  return is_data_path || is_task_runner || is_lookup || is_monitoring;
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "directory/directory.pb.h"
 #include "membership/gateway_access.h"
 #include "pool/recovery.pb.h"
+#include "pool/snapshots/snapshots.pb.h"
 #include "rpc/endpoint.h"
 #include "server/rollback_detector.pb.h"
 #include "server/server.pb.h"
@@ -72,6 +73,19 @@ Description describe_request(const proto::DeleteVolumeRequest& request) {
   return fmt::format("volume delete force={} volume={}", request.is_forced(), request.name());
 }
 
+Description describe_request(const proto::CreateSnapshotRequest& request) {
+  std::string description = fmt::format("snapshot create expendable={}", request.is_expendable());
+  for (const proto::CreateSnapshotRequest::Target& target : request.targets())
+    description += fmt::format(" snapshot={}@{}", target.volume_name(), target.snapshot_name());
+  return description;
+}
+
+Description describe_request(const proto::DeleteSnapshotRequest& request) {
+  return fmt::format("snapshot delete volume={} {}", request.volume_name(),
+                     request.has_snapshot_id() ? fmt::format("snapshot_id={}", request.snapshot_id())
+                                               : "snapshot=" + request.snapshot_name());
+}
+
 Description describe_request(const proto::IssueCredentialRequest& request) {
   return "credential issue identity=" + request.identity();
 }
@@ -100,11 +114,12 @@ auto make_describers() {
 
 Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLookup& get_pool_name) {
   static const auto kDescribers =
-      make_describers<proto::CreateDirectoryRequest, proto::SetDrainRequest, proto::ForgetServersRequest,
-                      proto::SetGatewayGenerationRequest, proto::CreatePoolRequest, proto::SetPoolTargetRequest,
-                      proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
-                      proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
-                      proto::ConfirmDiskRequest, proto::RecoverPoolRequest, proto::SetMaintenanceRequest>();
+      make_describers<proto::CreateSnapshotRequest, proto::DeleteSnapshotRequest, proto::CreateDirectoryRequest,
+                      proto::SetDrainRequest, proto::ForgetServersRequest, proto::SetGatewayGenerationRequest,
+                      proto::CreatePoolRequest, proto::SetPoolTargetRequest, proto::DeletePoolRequest,
+                      proto::CreateVolumeRequest, proto::ResizeVolumeRequest, proto::DeleteVolumeRequest,
+                      proto::IssueCredentialRequest, proto::RevokeCredentialRequest, proto::ConfirmDiskRequest,
+                      proto::RecoverPoolRequest, proto::SetMaintenanceRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -9,6 +9,7 @@
 #include "market/ledger.h"
 #include "membership/membership.h"
 #include "pool/pool.pb.h"
+#include "pool/snapshots/task_runner.h"
 #include "replication/replica_host.h"
 #include "rpc/endpoint_factory.h"
 #include "runtime/device.h"
@@ -25,6 +26,8 @@ struct ComponentFactories {
   std::function<std::unique_ptr<replication::ReplicaHost>(Runtime&, rpc::Endpoint&, store::BlockStore&,
                                                           store::MetadataStore&, shaper::Shaper&, Incarnation)>
       make_replica_host;
+  // Has no default, so that the server's managers refuse snapshots.
+  std::function<std::unique_ptr<pool::TaskRunner>(Runtime&, rpc::Endpoint&)> make_task_runner;
 };
 
 struct ServerOptions {

@@ -29,6 +29,8 @@ Manager::Manager(const ServerContext& server, consensus::Group& group, const Rep
   for (const proto::ShardRecord& shard : state.get_shards()) index_shard(shard);
   update_settings();
   update_roster();
+  if (server.task_runner != nullptr)
+    snapshots_.emplace(context_, *server.task_runner, std::bind_front(&Manager::commit_change, this));
   tasks_.spawn(run_reconciler());
   tasks_.spawn(poll_members());
   tasks_.spawn(record_latency_state());

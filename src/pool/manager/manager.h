@@ -17,6 +17,7 @@
 #include "pool/manager/target_progress.h"
 #include "pool/manager/traffic_monitor.h"
 #include "pool/recovery.pb.h"
+#include "pool/snapshots/snapshot_manager.h"
 #include "pool/state/catalog_commands.h"
 
 namespace fedpool::pool {
@@ -61,6 +62,11 @@ class Manager {
   ResponseTask<proto::ReportMemberRequest> handle_request(proto::ReportMemberRequest request);
   ResponseTask<proto::MoveGrantRequest> handle_request(proto::MoveGrantRequest request);
   ResponseTask<proto::ReduceGrantsRequest> handle_request(proto::ReduceGrantsRequest request);
+  template <SnapshotRequest Request>
+  ResponseTask<Request> handle_request(Request request) {
+    if (!snapshots_) co_return absl::UnimplementedError("snapshots are not implemented in this version of fedpool");
+    co_return co_await snapshots_->handle_request(std::move(request));
+  }
   // For the requests that make_command() translates.
   template <typename Request>
   ResponseTask<Request> handle_request(Request request) {
@@ -148,6 +154,7 @@ class Manager {
   std::map<ServerId, MemberSession> sessions_;
   AuctionRunner auctions_{context_};
   Lifecycle lifecycle_{context_};
+  std::optional<SnapshotManager> snapshots_;
   TaskScope tasks_;
 };
 

@@ -64,16 +64,17 @@ Task<Result<uint64_t>> SnapshotManager::create_with_lock(const proto::CreateSnap
                                                          const VolumeIds& volume_ids) {
   for (const TimePoint deadline = context_.get_time() + kLockTimeout; is_any_locked(volume_ids);) {
     if (co_await volumes_unlocked_.wait_until(deadline)) continue;
-    co_return absl::AbortedError(fmt::format("other snapshots of these volumes have been in progress for {}",
-                                             format_duration(kLockTimeout)));
+    co_return absl::AbortedError(
+        fmt::format("other snapshots of these volumes have been in progress for {}", format_duration(kLockTimeout)));
   }
   locked_ids_.insert(volume_ids.begin(), volume_ids.end());
   // Only the end of the manager cancels this task, so the locks need no guard.
   const Result<uint64_t> snapshot_id = co_await create_snapshots(request, volume_ids);
   if (!snapshot_id.ok()) {
     // After a failure, clean_volume() removes the records.
-    (co_await context_.log.commit_command([&] { return make_abort_command(context_.state, volume_ids); }))
-        .IgnoreError();
+    (co_await context_.log.commit_command([&] {
+      return make_abort_command(context_.state, volume_ids);
+    })).IgnoreError();
   }
   for (const VolumeId volume_id : volume_ids) {
     locked_ids_.erase(volume_id);

@@ -205,12 +205,15 @@ bool needs_cleanup(const ReplicatedState& state, const proto::VolumeLayout& volu
   return volume.cleaned_revision() < std::max(volume.removal_revision(), rebuild_revision);
 }
 
-Status check_live_range(const ReplicatedState& state, const proto::VolumeLayout& resized_volume) {
+Status fit_live_range(const ReplicatedState& state, proto::VolumeLayout& resized_volume) {
   if (resized_volume.slot_blocks() == 0) return absl::OkStatus();
   const bool is_limited_by_slots = are_slots_in_use(state, resized_volume);
   const uint64_t max_blocks = is_limited_by_slots ? resized_volume.slot_blocks() : replication::kControlBlockIndex;
   const uint64_t part_blocks = count_largest_part_blocks(state, resized_volume);
-  if (part_blocks <= max_blocks) return absl::OkStatus();
+  if (part_blocks <= max_blocks) {
+    if (!is_limited_by_slots) resized_volume.set_slot_blocks(replication::choose_slot_blocks(part_blocks));
+    return absl::OkStatus();
+  }
   return absl::FailedPreconditionError(fmt::format(
       "with {}, volume {} would have {} in one shard, but its snapshots allow {}; choose a smaller --size{}",
       format_size(resized_volume.size_bytes()), format_volume_name(state, resized_volume.name()),

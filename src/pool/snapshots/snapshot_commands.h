@@ -38,8 +38,8 @@ proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId v
 bool has_pending_snapshot(const proto::VolumeLayout& volume);
 // Whether a shard may have a cut without a record: after a removal, and after a rebuild of the pool's group.
 bool needs_cleanup(const ReplicatedState& state, const proto::VolumeLayout& volume);
-// Fails with kFailedPrecondition if the live blocks of `resized_volume` would reach a slot that is in use, or the
-// control block.
-Status check_live_range(const ReplicatedState& state, const proto::VolumeLayout& resized_volume);
+// Keeps the live blocks of `resized_volume` below its slots, which move if they are empty. Fails with
+// kFailedPrecondition if the blocks would reach a slot that is in use, or the control block.
+Status fit_live_range(const ReplicatedState& state, proto::VolumeLayout& resized_volume);
 
 }  // namespace fedpool::pool

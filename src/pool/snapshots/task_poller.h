@@ -9,6 +9,7 @@
 #include "consensus/leader_client.h"
 #include "pool/snapshots/snapshots.pb.h"
 #include "pool/snapshots/task_runner.h"
+#include "rpc/method_set.h"
 
 namespace fedpool::pool {
 
@@ -19,14 +20,16 @@ class TaskPoller {
   using VolumeLister = std::function<std::vector<VolumeId>()>;
 
   // The references must outlive the poller.
-  TaskPoller(Runtime& runtime, consensus::LeaderClient& manager, PoolId pool_id, TaskRunner& runner,
-             VolumeLister list_volumes);
+  TaskPoller(Runtime& runtime, rpc::Endpoint& endpoint, consensus::LeaderClient& manager, PoolId pool_id,
+             TaskRunner& runner, VolumeLister list_volumes);
 
  private:
   Task<> poll_manager();
+  rpc::ResponseTask<proto::PollTasksRequest> send_poll(const proto::PollTasksRequest& request);
   Task<> run_task(proto::SnapshotTask task);
 
   Runtime& runtime_;
+  rpc::Endpoint& endpoint_;
   consensus::LeaderClient& manager_;
   PoolId pool_id_;
   TaskRunner& runner_;

@@ -331,7 +331,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   add_event(command, "volume_resized",
             fmt::format("resized volume {} to {}", request.name(), format_size(*size_bytes)));
   FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, device_iops, *volume, *size_bytes, command));
-  FEDPOOL_RETURN_IF_ERROR(check_live_range(state, command.volumes(0)));
+  FEDPOOL_RETURN_IF_ERROR(fit_live_range(state, *command.mutable_volumes(0)));
   if (can_raise_grants || compute_excess_bytes(state, command).empty()) return command;
   FEDPOOL_RETURN_IF_ERROR(check_object_capacity(state, command));
   return absl::ResourceExhaustedError(

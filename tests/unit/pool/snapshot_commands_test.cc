@@ -157,6 +157,19 @@ TEST_F(SnapshotCommands, RefuseAResizeIntoTheSlotsUntilTheyAreCleared) {
   EXPECT_THAT(create_snapshot("excess"), has_error(StatusCode::kResourceExhausted, "maximum of 6 snapshots"));
 }
 
+TEST_F(SnapshotCommands, KeepTheSlotsAboveAGrownVolumeAfterARebuild) {
+  ASSERT_OK(create_snapshot("first"));
+  ASSERT_OK(delete_snapshot("first"));
+  ASSERT_OK(record_cleanup(get_revision()));
+  ASSERT_OK(resize_volume(kTiB));
+  proto::PoolCommand rebuild;
+  (*rebuild.add_shards() = state.get_shards()[0]).mutable_config()->set_rebuild_revision(get_revision() + 1);
+  ASSERT_OK(apply_command(rebuild));
+  EXPECT_TRUE(needs_cleanup(state, get_volume()));
+  ASSERT_OK(create_snapshot("second"));
+  EXPECT_EQ(get_volume().slot_blocks() * kBlockBytes, 2 * kTiB);
+}
+
 TEST_F(SnapshotCommands, NeedMetadataSpaceOnlyToBegin) {
   ASSERT_OK(begin_snapshot(make_request("a")));
   const uint64_t catalog_bytes = state.get_catalog_bytes();

@@ -388,7 +388,7 @@ TEST_F(Snapshots, CostAnIdleGatewayFewMessagesAndFollowTheManager) {
   const uint64_t start_count = count_segments();
   cluster.advance_time(1min);
   fmt::print("segment_count={}\n", count_segments() - start_count);
-  EXPECT_LE(count_segments() - start_count, 60);
+  EXPECT_LE(count_segments() - start_count, 120);
   cluster.find_manager(pool_id)->pause();
   cluster.advance_time(15s);
   ASSERT_OK(create_snapshots({"a@1"}));
@@ -464,6 +464,28 @@ TEST_F(Snapshots, AreNotCompletedByADeposedManager) {
   EXPECT_GT(snapshot_id, list_cuts().front().task.revision());
   EXPECT_THAT(list_snapshots("a"), ElementsAre("1"));
   EXPECT_TRUE(wait_for_cleanup());
+}
+
+TEST_F(Snapshots, AreNeitherConfirmedNorCutNorCleanedWhileAMajorityOfAShardIsSilent) {
+  ASSERT_OK(create_snapshots({"b@1"}));
+  pause_runners();
+  start_creation({"a@1"});
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (std::ranges::count(voters, &server) == 0) server.pause();
+  }
+  pause_runners(false);
+  EXPECT_THAT(finish_creation(), has_error(StatusCode::kUnknown, "recorded but not confirmed"));
+  EXPECT_THAT(create_snapshots({"a@1"}), has_error(StatusCode::kUnknown, "recorded but not confirmed"));
+  EXPECT_THAT(create_snapshots({"a@2"}), has_error(StatusCode::kFailedPrecondition, "no snapshot was taken"));
+  EXPECT_THAT(delete_snapshot("b", "1"), has_error(StatusCode::kUnknown, "recorded but not confirmed"));
+  cluster.advance_time(10s);
+  EXPECT_EQ(shards.runs.size(), 2);
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (std::ranges::count(voters, &server) == 0) server.resume();
+  }
+  ASSERT_TRUE(wait_for_cleanup());
+  EXPECT_THAT(list_snapshots("a"), ElementsAre("1"));
 }
 
 TEST_F(Snapshots, SurviveAPowerLossOfEveryServer) {

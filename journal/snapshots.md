@@ -18,9 +18,9 @@ watermark passes, without device I/O, so a snapshot only has to claim them in ti
 | Option | Device units of a first overwrite, three copies | Result |
 |---|---|---|
 | Copy before the write | 7 | Three device latencies in the tenant's write. |
-| Relink atomically with the write | 3 | Needs a probe first. Synchronization copies the two addresses separately, so the settlement would still need its new step. |
-| Members displace old versions themselves | 3 | Every member and every synchronization must know every cut. Void versions can win in a slot, and old versions lose to the tombstones of a reused slot. |
-| Layers | 3 | Live reads search, and live data depends on merges. |
+| Relink atomically with the write | Not modelled | Needs a probe first. Synchronization copies the two addresses separately, so the settlement would still need its new step. |
+| Members displace old versions themselves | Not modelled | Every member and every synchronization must know every cut. Void versions can win in a slot, and old versions lose to the tombstones of a reused slot. |
+| Layers | Not modelled | Live reads search, and live data depends on merges. |
 | Copy after the write | 7 | No added latency within the budget. The first stage, and the fallback. |
 | **Link after the write** | 3 and a journal record per replica; 5 with a dead replica or a hedge | The goal. A link is a write whose payload is a reference to a retained version. |
 
@@ -122,6 +122,7 @@ any suspension point. A task's `snapshot_ids` are the `PENDING` and `READY` reco
 3. Call `remove_cut()` for each empty slot, and commit the block.
 4. Succeed once only visible cuts remain.
 
-**A write** preserves its previous version in the first of `list_write_cuts()`, unless one of them has an entry. **A read** searches
+**A write** preserves its previous version in the first of `list_write_cuts()` if that version is below that cut. A settlement
+probes all of these slots instead. **A read** searches
 `list_read_cuts()`, and then checks that the control block still has the same version. Both take `slot_blocks` from the control block, and
 addresses from `get_slot_blocks()`.

@@ -41,7 +41,7 @@ std::optional<Task<>> Admission::run_stage() {
       [[fallthrough]];
     case Stage::kBudget:
       stage_ = Stage::kBulkWindow;
-      if (auto ticket = pool_.get_budget().try_admit_request(options_.io_units, is_write())) {
+      if (auto ticket = pool_.get_budget().try_admit_request(options_.io_units, is_write(), request_.payload_bytes)) {
         ticket_.emplace(*std::move(ticket));
       } else {
         return wait_for_budget();
@@ -75,7 +75,7 @@ Task<> Admission::wait_for_write_quorum() {
 }
 
 Task<> Admission::wait_for_budget() {
-  ticket_.emplace(co_await pool_.get_budget().admit_request(options_.io_units, is_write()));
+  ticket_.emplace(co_await pool_.get_budget().admit_request(options_.io_units, is_write(), request_.payload_bytes));
 }
 
 Task<> Admission::wait_for_bulk_window() {

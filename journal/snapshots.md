@@ -123,6 +123,5 @@ any suspension point. A task's `snapshot_ids` are the `PENDING` and `READY` reco
 4. Succeed once only visible cuts remain.
 
 **A write** preserves its previous version in the first of `list_write_cuts()` if that version is below that cut. A settlement
-probes all of these slots instead. **A read** searches
-`list_read_cuts()`, and then checks that the control block still has the same version. Both take `slot_blocks` from the control block, and
-addresses from `get_slot_blocks()`.
+probes all of these slots instead. **A read** searches `list_read_cuts()`, and then checks that the control block still has the same
+version. All take `slot_blocks` from the control block, and addresses from `get_slot_blocks()`.

@@ -628,6 +628,7 @@ TEST_P(SnapshotsUnderFaults, KeepEveryAcknowledgedChange) {
       const uint64_t request_id = ++test.request_count;
       const std::string name = std::to_string(request_id);
       std::vector<std::string> targets;
+      targets.reserve(volume_names.size());
       for (const std::string& volume_name : volume_names) targets.push_back(fmt::format("{}@{}", volume_name, name));
       const CreateResult result = co_await test.call_manager(make_request(test.pool_id, targets, request_id));
       for (const std::string& volume_name : volume_names) {

@@ -38,15 +38,15 @@ void signal_event(const FileDescriptor& event) {
 
 }  // namespace
 
-Connection::Connection(EventLoop& loop, client::VolumeCatalog& catalog, const ExportName& name,
-                       const nbd::ServerOptions& options, FileDescriptor socket, std::function<void(Status)> destroy)
-    : loop_(loop),
+Connection::Connection(const DeviceContext& context, const ExportName& name, FileDescriptor socket,
+                       std::function<void(Status)> destroy)
+    : loop_(dynamic_cast<EventLoop&>(context.runtime)),
       socket_(std::move(socket)),
-      destroy_timer_(loop, [this, destroy = std::move(destroy)] { destroy(close_cause_.value_or(Status())); }),
+      destroy_timer_(loop_, [this, destroy = std::move(destroy)] { destroy(close_cause_.value_or(Status())); }),
       socket_watch_(
-          loop, socket_.get(),
+          loop_, socket_.get(),
           [this](uint32_t events) { events == EPOLLIN ? readable_.notify_all() : device_.fail(absl::OkStatus()); }),
-      device_(loop, catalog, name, options, memory_, *this) {
+      device_(context, name, memory_, *this) {
   socket_watch_.set_events(EPOLLIN | EPOLLRDHUP | EPOLLET);
   tasks_.spawn(serve_messages());
 }
@@ -235,8 +235,9 @@ Status Connection::map_file_range(const Message& message, std::unique_ptr<Mapped
   const std::optional range = message.get_value<FileRange>();
   if (!range || message.descriptors.size() != 1) return make_message_error(message);
   Result<std::unique_ptr<MappedFile>> mapped = MappedFile::create(message.descriptors.front().get(), *range, memory_);
-  if (mapped.ok()) file = *std::move(mapped);
-  return mapped.status();
+  FEDPOOL_RETURN_IF_ERROR(mapped.status());
+  file = *std::move(mapped);
+  return absl::OkStatus();
 }
 
 Status Connection::set_ring_state(const Message& message) {

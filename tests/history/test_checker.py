@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness.cli import JsonObject
-from history.checks import VIOLATION_EXIT_CODE, read_records, run_checker, write_records
+from history.checks import VIOLATION_EXIT_CODE, apply_recovery_assumption, read_records, run_checker, write_records
 from history.cluster import make_scenario, run_deployment
 from history.recorder import MALFORMED_VALUE, RecordingClient, decode_sectors, encode_sector
 from history.schedule import requires_root
@@ -49,6 +49,13 @@ def test_distinguishes_bad_history_from_similar_good_one(binary: Path, tmp_path:
     records = list(map(parse_operation, prefix.split(",")))
     assert get_exit_code(binary, tmp_path, [*records, parse_operation(good_read)]) == 0
     assert get_exit_code(binary, tmp_path, [*records, parse_operation(bad_read)]) == VIOLATION_EXIT_CODE
+
+
+def test_recovery_excuses_only_reads_of_unacknowledged_writes(binary: Path, tmp_path: Path) -> None:
+    prefix = "w 1 2 7 11, i 11 12 7 2, r 13 14 7 21, r 21 22 7 11"
+    for read, expected_code in {"r 15 16 7 11": 0, "r 15 16 7 10": VIOLATION_EXIT_CODE}.items():
+        records = list(map(parse_operation, [*prefix.split(","), read]))
+        assert get_exit_code(binary, tmp_path, apply_recovery_assumption(records, [range(10, 20)])) == expected_code
 
 
 def test_misplaced_and_damaged_sectors_are_malformed() -> None:

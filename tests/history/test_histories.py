@@ -60,7 +60,7 @@ class RecordedVolume:
     def record_load(self) -> Iterator[None]:
         uris = [gateway.make_uri(self._pool_name) for gateway in self._deployment.gateways]
         command = [sys.executable, "-m", recorder.__name__, str(self._history), *uris]
-        with subprocess.Popen(command, cwd=Path(__file__).parents[1]) as process:
+        with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}) as process:
             try:
                 wait_until(lambda: self._count_clients() == len(uris) * len(recorder.ROLES), "every client's request")
                 yield

@@ -6,7 +6,7 @@ that advances with time, so that they keep meeting blocks that were never writte
 
 import random
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 SECTOR_BYTES = 512
 SECTORS_PER_BLOCK = 8
@@ -15,6 +15,9 @@ DENSE_MIB = 8
 DENSE_SECTORS = range(DENSE_MIB * SECTORS_PER_MIB)
 COMMAND_WEIGHTS = {"read": 45, "write": 47, "trim": 4, "zero": 4}
 FRONTIER_COMMAND_WEIGHTS = {"read": 40, "write": 15, "trim": 25, "zero": 20}
+BURST_COMMAND_WEIGHTS = {"read": 20, "write": 70, "trim": 5, "zero": 5}
+UNIFORM_COMMAND_WEIGHTS = {"read": 15, "write": 83, "trim": 1, "zero": 1}
+READ_COMMANDS = {"read", "status"}
 HOT_REGION_COUNT = 4
 FRONTIER_STEP_SECTORS = 16 * SECTORS_PER_BLOCK
 FRONTIER_STEP_S = 0.3
@@ -83,3 +86,56 @@ class Workload:
 
     def _draw_command(self, weights: dict[str, int]) -> str:
         return "read" if self.is_read_only else random.choices(list(weights), list(weights.values()))[0]
+
+
+@dataclass(frozen=True)
+class SectorWorkload(Workload):
+    """Bursts of small writes, which a gateway merges, among reads, trims and queries of the block status."""
+
+    def draw_batch(self) -> list[Request]:
+        if random.random() < 0.5:
+            requests = super().draw_batch()
+        else:
+            first = random.choice(DENSE_SECTORS[SECTORS_PER_BLOCK :: SECTORS_PER_MIB // 4]) + random.randrange(-4, 4)
+            starts = [random.choice([first + index, first + random.randrange(10)]) for index in range(10)]
+            requests = [
+                Request(self._draw_command(BURST_COMMAND_WEIGHTS), range(start, start + random.choice([1, 1, 1, 2, 3])))
+                for start in starts
+            ]
+        return [
+            replace(request, command="status") if request.command == "read" and random.random() < 0.1 else request
+            for request in requests
+        ]
+
+
+@dataclass(frozen=True)
+class DisjointWorkload(SectorWorkload):
+    """As a file system does, never sends concurrent writes to one sector."""
+
+    def draw_batch(self) -> list[Request]:
+        requests, written_sectors = [], set()
+        for request in super().draw_batch():
+            if request.command in READ_COMMANDS:
+                requests.append(request)
+            elif written_sectors.isdisjoint(request.sectors):
+                requests.append(request)
+                written_sectors.update(request.sectors)
+        return requests
+
+
+@dataclass(frozen=True)
+class UniformWorkload(Workload):
+    """Ages the disks with writes of 4 to 256 KiB over the whole volume. Rare trims keep them full."""
+
+    def draw_batch(self) -> list[Request]:
+        requests = []
+        for _ in range(random.randint(1, 8)):
+            length = SECTORS_PER_BLOCK * random.choices([1, 2, 4, 7, 16, 64], [50, 10, 20, 5, 14, 1])[0]
+            # Requests in the first MiB meet blocks that a store has logged and not yet written back.
+            end = min(self.sector_count, SECTORS_PER_MIB) if random.random() < 0.2 else self.sector_count
+            first = random.randrange(0, end, random.choices([length, SECTORS_PER_BLOCK, 1], [6, 3, 1])[0])
+            requests.append(Request(self._draw_command(UNIFORM_COMMAND_WEIGHTS), range(end)[first : first + length]))
+        return requests
+
+
+WORKLOADS = {"mixed": Workload, "sectors": SectorWorkload, "disjoint": DisjointWorkload, "uniform": UniformWorkload}

@@ -1,13 +1,14 @@
-"""A FUSE mount of one file, in which reads of some blocks fail with EIO. Requires root."""
+"""A FUSE mount of one file, in which reads of some blocks fail with EIO, or writes are torn. Requires root."""
 
 import ctypes
 import errno
 import multiprocessing
 import os
+import random
 import stat
 import struct
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from harness.blocks import BLOCK_BYTES, MIB
@@ -30,6 +31,10 @@ INTERRUPT, BATCH_FORGET = 36, 42
 ASYNC_READ, BIG_WRITES, ASYNC_DIO, MAX_PAGES = 1, 1 << 5, 1 << 15, 1 << 22
 REQUEST_HEADER_BYTES = WRITE_HEADER_BYTES = 40
 MNT_DETACH = 2
+SECTOR_BYTES = 512
+
+# Takes the backing descriptor, the opcode and the body. The result None leaves the request unanswered.
+RequestHandler = Callable[[int, int, bytes], bytes | int | None]
 
 
 def _handle_request(backing: int, unreadable_indexes: set[int], opcode: int, body: bytes) -> bytes | int:
@@ -56,26 +61,56 @@ def _handle_request(backing: int, unreadable_indexes: set[int], opcode: int, bod
     return b"" if opcode in (RELEASE, FSYNC, FLUSH) else errno.ENOSYS
 
 
-def _serve_requests(channel: int, backing: int, unreadable_indexes: set[int]) -> None:
+def _tear_write(backing: int, body: bytes) -> None:
+    _, offset, length = struct.unpack_from("<QQI", body)
+    unit_bytes = random.choice([SECTOR_BYTES, BLOCK_BYTES, length])
+    probability = random.choice([0.1, 0.5, 0.9])
+    for start in range(0, length, unit_bytes):
+        if random.random() < probability:
+            os.pwrite(backing, body[WRITE_HEADER_BYTES + start :][:unit_bytes], offset + start)
+
+
+def _serve_requests(channel: int, backing: int, handle_request: RequestHandler) -> None:
+    # The inherited sockets would keep the connections of the parent open.
+    for descriptor in set(map(int, os.listdir("/proc/self/fd"))) - {0, 1, 2, channel, backing}:
+        with suppress(OSError):
+            os.close(descriptor)
     while True:
         request = os.read(channel, 2 * MIB)
         _, opcode, request_id = struct.unpack_from("<IIQ", request)
         if opcode not in (FORGET, INTERRUPT, BATCH_FORGET):
-            reply = _handle_request(backing, unreadable_indexes, opcode, request[REQUEST_HEADER_BYTES:])
+            reply = handle_request(backing, opcode, request[REQUEST_HEADER_BYTES:])
+            if reply is None:
+                continue
             error_code, payload = (-reply, b"") if isinstance(reply, int) else (0, reply)
             with suppress(FileNotFoundError):  # The request was aborted.
                 os.write(channel, struct.pack("<IiQ", 16 + len(payload), error_code, request_id) + payload)
 
 
+def make_blocks_unreadable(path: Path, indexes: set[int]) -> AbstractContextManager[None]:
+    return _mount_file(path, lambda backing, opcode, body: _handle_request(backing, indexes, opcode, body))
+
+
+def tear_writes(path: Path, has_lost_power: Callable[[], bool]) -> AbstractContextManager[None]:
+    """Once has_lost_power() is true in a forked process, each write stores random parts and never completes."""
+
+    def handle_request(backing: int, opcode: int, body: bytes) -> bytes | int | None:
+        if opcode == WRITE and has_lost_power():
+            return _tear_write(backing, body)
+        return _handle_request(backing, set(), opcode, body)
+
+    return _mount_file(path, handle_request)
+
+
 @contextmanager
-def make_blocks_unreadable(path: Path, indexes: set[int]) -> Iterator[None]:
+def _mount_file(path: Path, handle_request: RequestHandler) -> Iterator[None]:
     """Applies to the processes that open `path` in the `with` block."""
     libc = ctypes.CDLL(None, use_errno=True)
     with path.open("r+b") as backing, open("/dev/fuse", "r+b", buffering=0) as channel:
         options = f"fd={channel.fileno()},rootmode={stat.S_IFREG:o},user_id=0,group_id=0"
         if libc.mount(b"faulty", bytes(path), b"fuse", 0, options.encode()) != 0:
             raise OSError(ctypes.get_errno(), f"mount {path}")
-        arguments = (channel.fileno(), backing.fileno(), indexes)
+        arguments = (channel.fileno(), backing.fileno(), handle_request)
         server = multiprocessing.get_context("fork").Process(target=_serve_requests, args=arguments, daemon=True)
         server.start()
         try:

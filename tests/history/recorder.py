@@ -8,8 +8,10 @@ import argparse
 import errno
 import hashlib
 import json
+import os
 import random
 import signal
+import socket
 import struct
 import threading
 import time
@@ -35,6 +37,7 @@ from history.workload import (
 MALFORMED_VALUE = 1
 RECONNECT_DELAY_S = 0.1
 MAX_RESEND_COUNT = 3
+KEEPALIVE_IDLE_S = 10
 # The connections to each gateway. The reader continues while the writers wait for a write quorum.
 ROLES = ["reader", "writer-0", "writer-1"]
 # The offsets of the sectors in a block. Sectors of unequal lengths give requests that are not aligned to 512 bytes.
@@ -64,6 +67,14 @@ def decode_sectors(first_sector: int, data: bytes, layout: Sequence[int] = ALIGN
         values.append(value if data.startswith(expected_data, offset) else MALFORMED_VALUE)
         offset += len(expected_data)
     return values
+
+
+def enable_keepalive(handle: nbd.NBD) -> None:
+    """As docs/clients.md requires of a TCP client, which otherwise waits forever after a power loss of the gateway."""
+    with socket.socket(fileno=os.dup(handle.aio_get_fd())) as connection:
+        if connection.family != socket.AF_UNIX:
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE_S)
 
 
 class RecordingClient:
@@ -126,6 +137,7 @@ class RecordingClient:
             handle.set_uri_allow_local_file(True)
             handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
             handle.connect_uri(self._uri)
+            enable_keepalive(handle)
             self._handle = handle
         return self._handle
 

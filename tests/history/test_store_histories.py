@@ -25,16 +25,16 @@ from harness.waiting import wait_until
 from history.host_schedule import GATEWAYS, NBD_PORT, PAUSED_GATEWAY, Schedule, Topology, run_recorder, run_thread
 from history.recorder import ALIGNED_LAYOUT, UNALIGNED_LAYOUT, VHOST_SCHEME, RecordingClient
 from history.schedule import FIRST_SEED, log_progress, requires_root
-from history.workload import DENSE_MIB, SECTORS_PER_MIB, Request, UniformWorkload
+from history.workload import DENSE_MIB, SECTORS_PER_BLOCK, SECTORS_PER_MIB, Request, UniformWorkload
 from integration.faulty_file import tear_writes
 
 PREVIOUS_RELEASE = "0.4.1"
 # By the name of a volume: its workload.
 WORKLOAD_NAMES = {"aged": "uniform", "sectors": "sectors", "unaligned": "sectors", "guest": "disjoint"}
-# For the volume "closing", and for the volumes that are created and deleted.
-SPARE_MIB = 24
+DEFRAGMENTATION_DELAY_S = 30
 MAX_CHANGING_VOLUME_COUNT = 12
 CRASH_FAULTS = ["kill_servers_repeatedly", "tear_writes_in_power_loss", "power_cycle_site"]
+DEFRAGMENTATION_FAULTS = ["tear_writes_during_defragmentation"]
 CLIENT_FAULTS = ["end_gateways_repeatedly", "kill_gateways_behind_partition", "isolate_rack", "kill_servers_repeatedly"]
 HOST_FAULTS = ["drain_host", "restore_host", "erase_disk", "tear_writes_in_power_loss", "isolate_rack"]
 
@@ -55,6 +55,10 @@ TOPOLOGIES = {
     "one_copy_busy": StoreTopology(1, 1, [1], CRASH_FAULTS, disk_mib=160, is_sold_out=True, disk_iops=1500),
     "one_copy_upgraded": StoreTopology(
         1, 1, [1], CRASH_FAULTS, disk_mib=160, is_sold_out=True, is_upgraded=True, disk_iops=3000
+    ),
+    "fragmented": StoreTopology(2, 1, [1], DEFRAGMENTATION_FAULTS, disk_mib=64, is_sold_out=True),
+    "fragmented_upgraded": StoreTopology(
+        1, 1, [1], DEFRAGMENTATION_FAULTS, disk_mib=128, is_sold_out=True, is_upgraded=True
     ),
     "sold_out": StoreTopology(3, 1, [3], [*CRASH_FAULTS, "erase_disk"], disk_mib=160, is_sold_out=True),
     "upgraded": StoreTopology(
@@ -104,7 +108,7 @@ class StoreSchedule(Schedule):
         copy_count = self.pools[self.pool_name]
         max_mib = self.topology.disk_mib * len(self.racks) // copy_count if self.topology.is_sold_out else 96
         flags = ["--iops=200", "--p99=60s", f"--copies={copy_count}"]
-        for size_mib in range(max_mib, SPARE_MIB, -4):
+        for size_mib in range(max_mib, 0, -4):
             with suppress(CommandError):
                 self.fleet.cli.run("pool", "create", self.pool_name, f"--capacity={size_mib}MiB", *flags)
                 log_progress(f"the pool has {size_mib} MiB")
@@ -235,20 +239,37 @@ class StoreSchedule(Schedule):
     def tear_writes_in_power_loss(self) -> None:
         for _ in range(3):
             racks = self.draw_racks(self.random.choice([1, len(self.racks)]))
-            names = [name for rack in racks for name in rack]
-            marker_path = self.fleet.directory / "power-loss"
-            self.fleet.kill_processes(*names)
-            with ExitStack() as mounts:
-                for name in names:
-                    mounts.enter_context(tear_writes(self.fleet.get_device_path(name), marker_path.exists))
-                self.fleet.start_processes(*names)
-                time.sleep(self.random.uniform(3, 7))
-                marker_path.touch()
-                time.sleep(0.1)
-                self.fleet.send_signal(signal.SIGSTOP, *names)
-            self.fleet.reboot_hosts(*names)
-            marker_path.unlink()
+            self._tear_writes_after([name for rack in racks for name in rack], self.random.uniform(3, 7))
             self.sleep_up_to(3)
+
+    def tear_writes_during_defragmentation(self) -> None:
+        """Overwrites fragment a half-empty disk. A store that is full again defragments itself."""
+        with self.open_client("aged") as client:
+            sectors = range(client.get_sector_count())
+            trimmed_sectors = sectors[: len(sectors) // 2]
+            requests = [Request("trim", trimmed_sectors)]
+            for first in self.random.sample(sectors[len(trimmed_sectors) :: SECTORS_PER_BLOCK], 3000):
+                requests.append(Request("write", sectors[first : first + SECTORS_PER_BLOCK]))
+            firsts = trimmed_sectors[:: 10 * SECTORS_PER_BLOCK]
+            for first in self.random.sample(firsts, len(firsts)):
+                requests.append(Request("write", sectors[first : first + 10 * SECTORS_PER_BLOCK]))
+            for index in range(0, len(requests), 32):
+                assert not client.complete_requests(requests[index : index + 32])
+        self._tear_writes_after(self.fleet.list_server_names(), DEFRAGMENTATION_DELAY_S + self.random.uniform(1, 20))
+
+    def _tear_writes_after(self, names: list[str], uptime_s: float) -> None:
+        marker_path = self.fleet.directory / "power-loss"
+        self.fleet.kill_processes(*names)
+        with ExitStack() as mounts:
+            for name in names:
+                mounts.enter_context(tear_writes(self.fleet.get_device_path(name), marker_path.exists))
+            self.fleet.start_processes(*names)
+            time.sleep(uptime_s)
+            marker_path.touch()
+            time.sleep(0.1)
+            self.fleet.send_signal(signal.SIGSTOP, *names)
+        self.fleet.reboot_hosts(*names)
+        marker_path.unlink()
 
     def isolate_rack(self) -> None:
         (names,) = self.draw_racks(1)

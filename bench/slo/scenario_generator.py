@@ -33,7 +33,7 @@ FAULTS = ["silent_rack", "silent_rack", "killed_rack", "paused_manager", "drain"
 TRAITS = {"full": 0.5, "aged": 0.5, "uniform": 0.5, "full_promise": 0.3, "many_gateways": 0.3}
 FULL_VOLUME_FRACTION = 0.95
 # By request size, as in src/store/io_cost.h. The benchmark prints the resulting sold fraction.
-DEFAULT_WRITE_COSTS = {4096: 1.5, IO_UNIT_BYTES: 2.297}
+DEFAULT_WRITE_COSTS = {4096: 1.5, IO_UNIT_BYTES: 2.4}
 
 
 def draw_generations(rng: random.Random, rack_count: int) -> list[JsonObject]:

@@ -142,3 +142,24 @@ every 20 ms instead. ThreadSanitizer covered `base`, `runtime`, `rpc`, `client` 
 An independent check recorded 174 histories with 509 faults and 9 million operations, on seven builds up to 150a2c0, and found no broken promise. As a
 control, it restored a host record under `--trust-host-record`, and the checker reported the violation. Its schedules are in `tests/history/test_host_histories.py`.
 They missed [two ways to lose a write](bugs/group_rebuild/recovery-misses-stopped-holder.md) that a review of the code found.
+
+## The cell store, TLS records and vhost-user
+
+A model that had written none of the product repeated the checks for 0.5.0. It first looked for what they could not see.
+
+| Gap | Change |
+|---|---|
+| A power loss was a SIGKILL, so each write that the kernel had received completed. | A FUSE file stores random sectors of the writes in flight, and never completes them. |
+| Replication hides the errors of a store, and the recorded volumes were a small part of each disk. | Pools with one copy take whole disks, and their whole volume is recorded. A log line about corruption fails the run. |
+| Every read during a `cluster recover` was dropped. | Only the blocks that an unacknowledged write overlaps are dropped. |
+| Nothing was recorded over TLS or vhost-user, below 512 bytes, or across an upgrade, and the harness sold at a write cost of 1. | `tests/history/test_store_histories.py`. The sectors of one volume have unequal lengths, so the same checker covers unaligned requests. A hole in the block status counts as a read of zeros. |
+| The mixed workload merged 15 writes in six runs. | Bursts of sector writes merged 20,299 in three. |
+| The defragmenter waits for 30 s after a start, and no server of the crash schedules ran that long. | One fault fragments the disks and waits. On busy processors it still gathered only 3 cells and evacuated 21 zones in two runs. |
+
+As a control, the FUSE file acknowledged the last 100 ms of writes without storing them. The checker reported a lost write in the first run.
+
+| Failure | Cause |
+|---|---|
+| A recorder never ended, twice. | The harness. The host of its gateway had lost power, and its TCP socket had no keepalive; the second time, during the handshake. |
+| A sold-out disk of 148 MiB was rebuilt at 0.55 MiB/s, so `sold_out` timed out in 3 of 4 runs, with the old and the new store. | Six fleets shared four processors. By reading: repair backs off while pings queue for more than 0.5 ms, also if the pool's target is 60 s. |
+| `recovery3` rejects the plan of `cluster recover`. No write was lost. | With two lost racks of three copies, the plan now warns of a loss "if it was moved, or its copies were lowered". The check rejects every warning of a loss. |

@@ -136,8 +136,12 @@ class RecordingClient:
             handle.set_strict_mode(handle.get_strict_mode() & ~nbd.STRICT_ALIGN)
             handle.set_uri_allow_local_file(True)
             handle.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
-            handle.connect_uri(self._uri)
+            handle.aio_connect_uri(self._uri)
             enable_keepalive(handle)
+            while handle.aio_is_connecting():
+                handle.poll(-1)
+            # Raises nbd.Error if the handshake has failed.
+            handle.get_size()
             self._handle = handle
         return self._handle
 

@@ -173,7 +173,7 @@ class StoreSchedule(Schedule):
             if size_mib > 4 or len(sizes_mib) > MAX_CHANGING_VOLUME_COUNT:
                 name = random.choice(list(sizes_mib))
                 del sizes_mib[name]
-                self.fleet.cli.run_unchecked("volume", "delete", f"{self.pool_name}/{name}", "--force")
+                self.delete_attached_volume(name)
                 continue
             with suppress(CommandError):
                 command = "resize" if name in sizes_mib else "create"
@@ -183,11 +183,20 @@ class StoreSchedule(Schedule):
                 with self.open_client(name, gateway_name) as client:
                     sector_count = sizes_mib[name] * SECTORS_PER_MIB
                     errors = client.read_volume(sector_count)
-                    if errors - {"EIO", "ENOTCONN"} or re.search("ENOENT|EINVAL", client.last_error):
+                    if errors - {"EIO", "ENOTCONN"} or re.search("no export named|EINVAL", client.last_error):
                         self.report_failure(f"{name} with {sizes_mib[name]} MiB: {errors} {client.last_error}")
                     workload = UniformWorkload(sector_count, is_read_only=False, start_time_s=0)
                     for _ in range(0 if errors else 4):
                         client.run_requests(workload.draw_batch())
+
+    def delete_attached_volume(self, name: str) -> None:
+        with self.open_client(name, random.choice(GATEWAYS)) as client, suppress(CommandError):
+            client.run_requests([Request("write", range(1))])
+            result = self.fleet.cli.run_unchecked("volume", "delete", f"{self.pool_name}/{name}", "--force")
+            request = Request(random.choice(["read", "write"]), range(1))
+            # A deletion that is not confirmed has a warning.
+            if result.returncode == 0 and not result.stderr and not client.run_requests([request]):
+                self.report_failure(f"{request} succeeded after the deletion of {name}")
 
     # Checks.
 

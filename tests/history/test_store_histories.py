@@ -301,6 +301,7 @@ class StoreSchedule(Schedule):
                 self.fleet.resume_processes(name)
             else:
                 self.fleet.kill_processes(name, signal_number=signal_number)
+                self.sleep_up_to(self.random.choice([0, 3]))
                 self.fleet.start_processes(name)
             self.sleep_up_to(2)
 

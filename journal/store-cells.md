@@ -16,6 +16,7 @@ traffic and first writes in random order all fragmented it for good, and a 64 Ki
 | Write back up to 64 KiB, and change nothing else | The trial of slo-causes. It keeps a layout but creates none: data that was first written at random stays scattered. |
 | Fixed cells and a circular log, as a new format | Not built. A fixed address cannot leave a replaced block where it is, a sparse volume would take 16 times its size, and a full old disk has no room for the conversion. |
 | **Cells as a placement policy** | Chosen. The index still names every address, so a block may be anywhere, and recovery is unchanged. |
+| Cells of 16 KiB | Not built. They suit aligned 16 KiB writes and the pieces of a repair, but one at any offset would cost about 2.9 (calculated). |
 
 The chosen design has the cost of the fixed one, because its log and its write-backs make the same requests. So the two were no real trade-off. It
 pays about 0.02 units for each relocation record. The last commit with the old policies is 48a5c99c.
@@ -27,6 +28,7 @@ A log device would replace these cells, and leave the write-backs as they are.
 
 | Change | Before | After |
 |---|---|---|
+| Cells, log and homes, against the old store; mixed, 87% full, aged | 2.75 per write and 2.39 per read, at 700 requests a second | 2.18 and 1.21, at 1,100 |
 | A first write goes straight to its home while the log is full, instead of becoming a stray. Also: a relocation in flight counts as done. | 2.49 and 2.35; p99 294 ms | 2.15 and 1.22; 2.4 ms |
 | A whole cell uses the log if no cell is free, and one stray no longer makes strays of its neighbors; 16 KiB in overload | Scan cost 1.09 | 0.96 |
 | The log splits a commit over two areas instead of writing a tail slot; 64 KiB at any offset | 8.91 | 8.32 |
@@ -54,4 +56,30 @@ A log device would replace these cells, and leave the write-backs as they are.
 - **Aligned 64 KiB** costs 1.155 per unit in saturation and 1.22 singly; the target was 1.15. A tail can follow a cell only if the next one is free too,
   and the conservation law of [store-layout](store-layout.md) holds for cells as for blocks.
 - **Retained blocks** break the bound for writes of several blocks. With a tenth of the blocks displaced, 16 KiB costs 2.69 and 256 KiB 2.0 per unit.
+
+## In a cluster
+
+`run_generated.py --first-seed 5000 --count 20 --traits full aged uniform full_promise`, at the default write cost: 80% sold, which is 45% nominally.
+
+| Store | Seeds 5000 to 5008: missed of 552 | All 20: missed of 1,232 |
+|---|---|---|
+| Cells | 53, all during a repair | Not run |
+| The same, and the log keeps its cells | 0 | 4; longest request 262 ms; repair at 2.5 times its bound (median) |
+
+One store never showed this fault. The scattered writes to a standby are first writes, and each reserved a whole cell. Within seconds a disk with 10,000
+unused blocks had 335 in free cells. The log's limit fell with them, and the excess went to the device at once, without permits.
+
+| Seeds 5000 and 5005 without aging, each change added to the last | Missed of 112 |
+|---|---|
+| Before | 38 |
+| Short writes reserve a cell only while half of the unused space is free cells | 10 |
+| Only copies are exempt; empty reservations expire; strays spare the holes of the log; urgent write-backs are limited to the device's parallelism | 0 |
+
+Fleets that sell at a cost of 1 are not helped, and some are worse: a disk now always pays for the write-back that it used to skip by fragmenting.
+
+| 80% sold nominally, missed windows | Old store | Cells |
+|---|---|---|
+| `self_fragmentation`, of 60 | 52; at 48% sold, 28 | 19; at 48% sold, 0 |
+| `mixed_small`, of 95 | 8 to 37 | 46 |
+| `write_cost`, of 30 | 5 to 13 | 17 to 19 |
 

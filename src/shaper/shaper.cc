@@ -347,6 +347,9 @@ class DeadlineShaper final : public Shaper {
       }
       if (tier >= kRepair) last_idle_dispatch_time_ = now;
       dispatch_first_request(select_tier(tier, now), now);
+      // The store asks for one permit at a time. A lower tier must not overtake its next request, because a repair adds
+      // write-backs, and a store that falls behind with them delays the tenants.
+      if (tier == kMaintenance) return schedule_dispatch();
     }
   }
 

@@ -1,6 +1,7 @@
 #include "shaper/shaper.h"
 
 #include "runtime/emulated_device.h"
+#include "shaper/write_cost.h"
 #include "simulation/runtime/device.h"
 #include "simulation/runtime/status_matchers.h"
 
@@ -33,8 +34,8 @@ struct ShapedDevice {
 
   Task<> run_request(PoolId pool_id, IoClass io_class, Latencies& latencies) {
     const TimePoint start_time = process.get_time();
-    const Result<Permit> permit =
-        co_await shaper->acquire_permit({pool_id, io_class, kBlockBytes, false, pool_id == urgent_pool_id});
+    const Result<Permit> permit = co_await shaper->acquire_permit(
+        {pool_id, io_class, kBlockBytes, pool_id == writer_pool_id, pool_id == urgent_pool_id});
     if (!permit.ok()) co_return;
     EXPECT_OK(co_await shaper->get_metered_device().read(0, kBlockBytes));
     latencies.push_back(process.get_time() - start_time);
@@ -67,6 +68,7 @@ struct ShapedDevice {
   EmulatedDevice emulated;
   std::unique_ptr<Shaper> shaper = make_shaper(process, emulated, kDeclaredProfile);
   PoolId urgent_pool_id{};
+  std::optional<PoolId> writer_pool_id;  // Its permits are those of writes.
   std::deque<Latencies> results;
   TaskScope tasks;
 };
@@ -92,6 +94,37 @@ TEST(Shaper, GivesEachPoolItsGrantAndEqualIdleTimeWhateverTheQueueDepth) {
   EXPECT_NEAR(get_iops(deep), 550, 10);
   EXPECT_NEAR(device.shaper->get_pool_counters(kOtherPool).delivered_units[static_cast<size_t>(IoClass::kAboveBudget)],
               deep.size(), 4);
+}
+
+TEST(Shaper, RepairDoesNotOvertakeMaintenanceThatAwaitsOnePermitAtATime) {
+  ShapedDevice device;
+  size_t maintenance_count = 0;
+  const auto run_operation = [&](Permit /*permit*/) -> Task<> {
+    EXPECT_OK(co_await device.shaper->get_metered_device().read(0, kBlockBytes));
+    ++maintenance_count;
+  };
+  device.tasks.spawn([&]() -> Task<> {
+    while (true) {
+      Result<Permit> permit =
+          co_await device.shaper->acquire_permit({.io_class = IoClass::kMaintenance, .byte_count = kBlockBytes});
+      device.tasks.spawn(run_operation(*std::move(permit)));
+    }
+  });
+  device.start_open_loop(kOtherPool, 400);
+  const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_NEAR(get_iops(repair), 20, 3);
+  EXPECT_GT(static_cast<double>(maintenance_count) / to_seconds(kRunTime), 500);
+}
+
+TEST(Shaper, WritesTakeTheirCostFromTheGrant) {
+  ShapedDevice device;
+  device.shaper->set_share(kStrictPool, {400, 10ms, 1});
+  device.writer_pool_id = kStrictPool;
+  const Latencies& writer = device.start_closed_loop(kStrictPool, IoClass::kAboveBudget, 4);
+  device.start_closed_loop(kOtherPool, IoClass::kWithinBudget, 100);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_NEAR(get_iops(writer), 400 / get_write_cost(1, kBlockBytes), 30);
 }
 
 TEST(Shaper, RepairKeepsItsFloorUnderTenantOverload) {

@@ -440,19 +440,25 @@ Task<Result<proto::PoolCredential>> AdminClient::issue_credential(std::string po
 
 Task<Status> AdminClient::revoke_credential(std::string pool_name, std::string label) {
   // A mistyped label must not pass for a revocation.
-  const Result<std::vector<std::string>> labels = co_await list_credentials(pool_name);
-  if (!labels.ok()) co_return labels.status();
   proto::RevokeCredentialRequest request;
   request.set_identity(make_identity(pool_name, label));
+  proto::LayoutSelection selection;
+  selection.set_omits_shards(true);
+  selection.add_credential_identities(request.identity());
+  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, std::move(selection));
+  if (!layout.ok()) co_return layout.status();
   // The call may have been repeated after a manager had applied it.
   const Status status = (co_await call_manager(pool_name, request)).status();
   if (!status.ok() && !absl::IsNotFound(status)) co_return status;
-  if (std::ranges::binary_search(*labels, label)) co_return absl::OkStatus();
+  if (!layout->credentials().empty()) co_return absl::OkStatus();
   co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, label));
 }
 
 Task<Result<std::vector<std::string>>> AdminClient::list_credentials(std::string pool_name) {
-  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, {});
+  proto::LayoutSelection selection;
+  selection.set_omits_shards(true);
+  selection.set_has_all_credentials(true);
+  const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, std::move(selection));
   if (!layout.ok()) co_return layout.status();
   std::vector<std::string> labels;
   for (const proto::PoolCredential& credential : layout->credentials()) {

@@ -23,11 +23,6 @@ bool has_volume(const PoolFinder::Lookup& lookup, const ExportName& name) {
   return lookup.volume && (name.unique_id.empty() || name.unique_id == get_unique_id(lookup));
 }
 
-const proto::PoolCredential* find_credential(const proto::PoolLayout& layout, const std::string& identity) {
-  const auto credential = std::ranges::find(layout.credentials(), identity, &proto::PoolCredential::identity);
-  return credential != layout.credentials().end() ? &*credential : nullptr;
-}
-
 class ClusterCatalog final : public VolumeCatalog {
  public:
   ClusterCatalog(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
@@ -102,19 +97,22 @@ class ClusterCatalog final : public VolumeCatalog {
 
   Task<Result<CredentialKey>> find_key(std::string pool_name, std::string identity,
                                        std::optional<CredentialKey> known) {
-    // A layout without the credential proves its revocation only if it is newer than one with the credential.
-    const Result<PoolFinder::Lookup> lookup = co_await pools_.find_pool(pool_name, "", [&](const auto& found) {
-      const proto::PoolLayout& layout = found.pool->get_layout();
-      if (!known) return find_credential(layout, identity) != nullptr;
-      return PoolId{layout.pool_id()} != known->pool_id || layout.revision() >= known->layout_revision;
-    });
+    const auto is_sufficient = [&](const PoolFinder::Lookup& found) {
+      const proto::PoolLayout& newest = found.pool->get_layout();
+      if (found.credential_key && found.layout_revision < newest.revocation_revision()) return false;
+      if (!known) return found.credential_key.has_value();
+      // A layout without the known key proves its revocation only if it is newer than one with that key.
+      return PoolId{newest.pool_id()} != known->pool_id || found.credential_key == known->key ||
+             found.layout_revision >= known->layout_revision;
+    };
+    const Result<PoolFinder::Lookup> lookup =
+        co_await pools_.find_pool(pool_name, "", is_sufficient, nullptr, identity);
     if (!lookup.ok()) co_return lookup.status();
-    const proto::PoolLayout& layout = lookup->pool->get_layout();
-    const proto::PoolCredential* credential = find_credential(layout, identity);
-    if (credential == nullptr) {
+    if (!lookup->credential_key) {
       co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, identity));
     }
-    const CredentialKey key{credential->key(), PoolId{layout.pool_id()}, layout.revision()};
+    CredentialKey key{*lookup->credential_key, PoolId{lookup->pool->get_layout().pool_id()}, lookup->layout_revision};
+    if (known && known->is_same_key(key)) key.layout_revision = std::max(key.layout_revision, known->layout_revision);
     keys_[{pool_name, identity}] = {key, gateway_.runtime.get_time() + kKeyLifetime};
     co_return key;
   }

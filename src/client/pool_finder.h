@@ -10,13 +10,14 @@
 namespace fedpool::client {
 
 // Finds pools and volumes by name, and owns the pools' sessions. Concurrent lookups in one pool share their requests,
-// which fetch only the named volumes and the configs that the session lacks.
+// which fetch only the named volumes and credentials, and the configs that the session lacks.
 class PoolFinder {
  public:
   struct Lookup {
     std::shared_ptr<PoolSession> pool;
     std::optional<proto::VolumeLayout> volume;
-    uint64_t layout_revision = 0;  // Of the layout that `volume` is from.
+    std::optional<std::string> credential_key;
+    uint64_t layout_revision = 0;  // Of the layout that `volume` and `credential_key` are from.
   };
 
   using Predicate = std::function<bool(const Lookup&)>;
@@ -25,10 +26,10 @@ class PoolFinder {
   PoolFinder(GatewayContext& gateway, directory::DirectoryClient& directory, Duration timeout)
       : gateway_(gateway), directory_(directory), timeout_(timeout) {}
 
-  // Waits as DirectoryClient::wait_for_current_layout(). Accepts at once an answer that `is_final`. `volume_name` may
-  // be empty.
+  // Waits as DirectoryClient::wait_for_current_layout(). Accepts at once an answer that `is_final`. `volume_name` and
+  // `identity`, which names a credential, may be empty.
   Task<Result<Lookup>> find_pool(std::string pool_name, std::string volume_name, Predicate is_sufficient,
-                                 Predicate is_final = nullptr);
+                                 Predicate is_final = nullptr, std::string identity = "");
   void evict_unused_pools();
 
  private:
@@ -36,6 +37,7 @@ class PoolFinder {
     proto::GetPoolLayoutRequest::Response response;  // Without the layout.
     Lookup lookup;
     std::map<std::string, proto::VolumeLayout> volumes;
+    std::map<std::string, std::string> credential_keys;  // By identity.
   };
 
   struct Entry {
@@ -43,6 +45,7 @@ class PoolFinder {
 
     std::shared_ptr<PoolSession> pool;        // The latest with this name.
     std::multiset<std::string> volume_names;  // Of the lookups in progress.
+    std::multiset<std::string> identities;    // Likewise.
     BatchedCall<Result<Answer>> requests;
   };
 

@@ -70,6 +70,7 @@ proto::PoolLayout LayoutService::load_stored_layout(PoolId pool_id, const proto:
 
 LayoutService::Collection::Collection(proto::PoolLayout layout) : header(std::move(layout)) {
   lists.mutable_volumes()->Swap(header.mutable_volumes());
+  lists.mutable_credentials()->Swap(header.mutable_credentials());
   lists.mutable_shards()->Swap(header.mutable_shards());
 }
 
@@ -95,6 +96,7 @@ proto::PoolLayout LayoutService::select_parts(const Collection& collection,
                                               const proto::LayoutSelection& selection) const {
   proto::PoolLayout layout = collection.header;
   add_selected_volumes(layout, collection.lists.volumes(), selection);
+  add_selected_credentials(layout, collection.lists.credentials(), selection);
   if (selection.omits_shards()) return layout;
   const PoolVoter* voter = find_voter_(PoolId{layout.pool_id()});
   for (const proto::ShardConfig& config : collection.lists.shards()) {

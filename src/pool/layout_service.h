@@ -23,7 +23,7 @@ class LayoutService {
     explicit Collection(proto::PoolLayout layout);
 
     proto::PoolLayout header;
-    proto::PoolLayout lists;  // Has only the volumes and the shards.
+    proto::PoolLayout lists;  // Has only the volumes, the credentials and the shards.
     bool has_majority = false;
   };
 

@@ -15,7 +15,7 @@ namespace fedpool::pool {
 namespace {
 
 constexpr std::string_view kKeyPrefix = "pool/";
-constexpr std::string_view kHeaderSuffix = "volume_header";  // Sorts after the keys of the volumes.
+constexpr std::string_view kHeaderSuffix = "volume_header";  // Sorts after the keys of the volumes and credentials.
 constexpr std::string_view kLegacyCatalogSuffix = "volume_catalog";
 constexpr size_t kPoolIdDigitCount = 16;
 constexpr Duration kFlushDelay = 500ms;
@@ -34,7 +34,11 @@ std::string make_volume_key(PoolId pool_id, uint32_t volume_id) {
   return make_key(pool_id, fmt::format("volume/{}", volume_id));
 }
 
-// The catalog without its volumes. It has every stored volume below its next_volume_id.
+std::string make_credential_key(PoolId pool_id, std::string_view identity) {
+  return make_key(pool_id, fmt::format("credential/{}", identity));
+}
+
+// The catalog without its volumes and credentials. It has every stored volume below its next_volume_id.
 std::string make_header_key(PoolId pool_id) { return make_key(pool_id, kHeaderSuffix); }
 
 // A header declares the volumes deleted that are not stored, so it is written after them, and erased before them.
@@ -50,10 +54,12 @@ PoolId parse_pool_id(const std::string& key) {
   return PoolId{absl::SimpleHexAtoi(key.substr(kKeyPrefix.size(), kPoolIdDigitCount), &number) ? number : 0};
 }
 
-// The size of all but the volumes is bounded by the number of grants.
+// The size of all but the volumes and credentials is bounded by the number of grants.
 store::MetadataUse get_metadata_use(const std::vector<store::MetadataChange>& changes) {
-  const auto is_volume = [](const auto& change) { return change.value && absl::StrContains(change.key, "/volume/"); };
-  return std::ranges::any_of(changes, is_volume) ? store::MetadataUse::kOverflow : store::MetadataUse::kEssential;
+  const auto is_record = [](const auto& change) {
+    return change.value && (absl::StrContains(change.key, "/volume/") || absl::StrContains(change.key, "/credential/"));
+  };
+  return std::ranges::any_of(changes, is_record) ? store::MetadataUse::kOverflow : store::MetadataUse::kEssential;
 }
 
 }  // namespace
@@ -92,6 +98,9 @@ void LayoutStore::save_catalog(proto::PoolLayout catalog) {
   std::set<std::string> deleted_keys = list_keys(make_key(pool_id, "volume/"));
   for (const proto::VolumeLayout& volume : catalog.volumes())
     deleted_keys.erase(make_volume_key(pool_id, volume.volume_id()));
+  deleted_keys.merge(list_keys(make_credential_key(pool_id, "")));
+  for (const proto::PoolCredential& credential : catalog.credentials())
+    deleted_keys.erase(make_credential_key(pool_id, credential.identity()));
   for (const std::string& key : deleted_keys) set_value(key, std::nullopt);
   save_catalog_changes(std::move(catalog), {});
 }
@@ -108,7 +117,10 @@ void LayoutStore::save_catalog_changes(proto::PoolLayout changes, std::span<cons
     replication::compact_volume(volume);
     set_value(make_volume_key(pool_id, volume.volume_id()), volume.SerializeAsString());
   }
+  for (const proto::PoolCredential& credential : changes.credentials())
+    set_value(make_credential_key(pool_id, credential.identity()), credential.SerializeAsString());
   changes.clear_volumes();
+  changes.clear_credentials();
   set_value(make_header_key(pool_id), changes.SerializeAsString());
   request_flush();
 }
@@ -133,6 +145,10 @@ void LayoutStore::save_config(const proto::ShardConfig& config) {
   set_value(std::move(key), config.SerializeAsString());
   // A member that has applied this config cannot resume under an earlier one.
   if (stored.number() > 0) request_flush();
+}
+
+void LayoutStore::erase_credential(PoolId pool_id, std::string_view identity) {
+  set_value(make_credential_key(pool_id, identity), std::nullopt);
 }
 
 void LayoutStore::erase_config(PoolId pool_id, uint32_t shard_index) {
@@ -168,6 +184,14 @@ proto::PoolLayout LayoutStore::load_catalog(PoolId pool_id, const proto::LayoutS
   } else if (catalog.revision() > 0 && !selection.volume_names().empty()) {
     for (const VolumeId volume_id : select_volume_ids(get_name_index(pool_id), selection))
       volumes.Add(load_volume(pool_id, volume_id));
+  }
+  std::set<std::string> keys;
+  if (selection.has_all_credentials()) keys = list_keys(make_credential_key(pool_id, ""));
+  for (const std::string_view identity : select_identities(selection))
+    keys.insert(make_credential_key(pool_id, identity));
+  for (const std::string& key : keys) {
+    auto credential = load_message<proto::PoolCredential>(key);
+    if (!credential.key().empty()) *catalog.add_credentials() = std::move(credential);
   }
   return catalog;
 }

@@ -28,11 +28,13 @@ class LayoutStore {
   void save_catalog(proto::PoolLayout catalog);
   void save_roster(PoolId pool_id, const proto::PoolRoster& roster);
   void save_config(const proto::ShardConfig& config);
-  // `changes` has only the volumes that differ from those of the stored catalog. The time does not depend on the
+  // `changes` has only the volumes and credentials that differ from the stored ones. The time does not depend on the
   // others.
   void save_catalog_changes(proto::PoolLayout changes, std::span<const uint32_t> deleted_ids);
   // `changes` has only the members that differ from `base`. Does nothing unless the stored roster is that base.
   void save_roster_changes(PoolId pool_id, proto::PoolRoster changes, const proto::RosterBase& base);
+  // Call before save_catalog_changes(), and without a suspension point in between.
+  void erase_credential(PoolId pool_id, std::string_view identity);
   void erase_config(PoolId pool_id, uint32_t shard_index);
   void erase_pool(PoolId pool_id);
   // Keeps space for the pool's first catalog, until save_catalog() or erase_pool().
@@ -47,7 +49,7 @@ class LayoutStore {
   // Omits the members.
   [[nodiscard]] proto::PoolRoster load_roster(PoolId pool_id) const;
   [[nodiscard]] proto::ShardConfig load_config(PoolId pool_id, uint32_t shard_index) const;
-  // Has no volumes.
+  // Has neither volumes nor credentials.
   [[nodiscard]] proto::PoolLayout load_catalog_header(PoolId pool_id) const;
   // The catalog has no volumes unless its revision is above `known_revision`.
   [[nodiscard]] proto::LayoutPart load_part(PoolId pool_id, uint64_t known_revision = 0,

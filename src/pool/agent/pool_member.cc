@@ -131,6 +131,8 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
   if (update.base_catalog_revision() == 0) {
     adopt_catalog(std::move(*changes.mutable_catalog()));
   } else if (update.base_catalog_revision() == catalog_revision_) {
+    for (const std::string& identity : update.revoked_identities())
+      context_.layout_store.erase_credential(pool_id_, identity);
     const auto& deleted_ids = update.deleted_volume_ids();
     apply_catalog_changes(std::move(*changes.mutable_catalog()),
                           {deleted_ids.data(), static_cast<size_t>(deleted_ids.size())});

@@ -175,8 +175,8 @@ ResponseTask<proto::ResolveNamesRequest> Manager::handle_request(proto::ResolveN
   FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([] { return proto::PoolCommand(); }));
   proto::ResolveNamesRequest::Response response;
   if (const auto* volume = state.find_volume(request.volume_name())) response.set_volume_id(volume->volume_id());
-  if (const std::optional<int> index = find_credential(state, request.credential_identity())) {
-    response.set_credential_key(state.get_header().credentials(*index).key());
+  if (const proto::PoolCredential* credential = state.find_credential(request.credential_identity())) {
+    response.set_credential_key(credential->key());
   }
   response.set_target_change_count(state.get_header().target_change_count());
   co_return response;
@@ -222,8 +222,9 @@ ResponseTask<proto::IssueCredentialRequest> Manager::handle_request(proto::Issue
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await commit_change([&] { return make_credential_command(context_.state, credential); }));
   proto::IssueCredentialRequest::Response response;
-  *response.mutable_credential() =
-      context_.state.get_header().credentials(*find_credential(context_.state, request.identity()));
+  const proto::PoolCredential* issued = context_.state.find_credential(request.identity());
+  if (issued == nullptr) co_return absl::AbortedError("a concurrent request has revoked the credential");
+  *response.mutable_credential() = *issued;
   const Confirmation confirmation = co_await confirm_catalog(context_);
   co_return make_response<proto::IssueCredentialRequest>(confirmation, std::move(response));
 }

@@ -281,15 +281,21 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
 void MemberSession::add_catalog(proto::UpdateMemberRequest& request, uint64_t base_revision) const {
   const ReplicatedState& state = context_.state;
   proto::PoolLayout& catalog = *request.mutable_changes()->mutable_catalog();
-  const std::optional<std::set<VolumeId>> changed_ids = state.list_changed_volumes(base_revision);
-  catalog = changed_ids ? state.make_catalog({}) : state.make_catalog();
-  if (!changed_ids) return;
+  const std::optional<std::set<CatalogKey>> changed_keys = state.list_catalog_changes(base_revision);
+  catalog = changed_keys ? state.make_catalog({}) : state.make_catalog();
+  if (!changed_keys) return;
   request.set_base_catalog_revision(base_revision);
-  for (const VolumeId volume_id : *changed_ids) {
-    if (const proto::VolumeLayout* volume = state.find_volume(volume_id)) {
+  for (const CatalogKey& key : *changed_keys) {
+    if (const auto* identity = std::get_if<std::string>(&key)) {
+      if (const proto::PoolCredential* credential = state.find_credential(*identity)) {
+        *catalog.add_credentials() = *credential;
+      } else {
+        request.add_revoked_identities(*identity);
+      }
+    } else if (const proto::VolumeLayout* volume = state.find_volume(std::get<VolumeId>(key))) {
       *catalog.add_volumes() = *volume;
     } else {
-      request.add_deleted_volume_ids(to_number(volume_id));
+      request.add_deleted_volume_ids(to_number(std::get<VolumeId>(key)));
     }
   }
 }

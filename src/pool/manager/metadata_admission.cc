@@ -20,9 +20,7 @@ uint64_t compute_catalog_growth(const ReplicatedState& state, const proto::PoolC
     new_bytes += volume.ByteSizeLong();
     if (const auto* stored = state.find_volume(VolumeId{volume.volume_id()})) old_bytes += stored->ByteSizeLong();
   }
-  for (int index = state.get_header().credentials_size(); index < command.header().credentials_size(); ++index) {
-    new_bytes += command.header().credentials(index).ByteSizeLong();
-  }
+  for (const proto::PoolCredential& credential : command.credentials()) new_bytes += credential.ByteSizeLong();
   return new_bytes - std::min(new_bytes, old_bytes);
 }
 

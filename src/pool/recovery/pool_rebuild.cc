@@ -188,6 +188,7 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   if (collected.has_previous_target()) *header.mutable_previous_target() = collected.previous_target();
   if (collected.has_registered_position()) *header.mutable_registered_position() = collected.registered_position();
   *header.mutable_credentials() = collected.credentials();
+  header.clear_omits_credentials();
   // The end of the creation may be among the lost commits, and a failed creation would delete the data.
   if (header.phase() == proto::PoolHeader::CREATING) header.set_phase(proto::PoolHeader::ACTIVE);
   add_volume_changes(state, collected, command);

@@ -235,13 +235,6 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   return command;
 }
 
-std::optional<int> find_credential(const ReplicatedState& state, std::string_view identity) {
-  for (int index = 0; index < state.get_header().credentials_size(); ++index) {
-    if (state.get_header().credentials(index).identity() == identity) return index;
-  }
-  return std::nullopt;
-}
-
 Result<proto::PoolCommand> make_credential_command(const ReplicatedState& state,
                                                    const proto::PoolCredential& credential) {
   const std::string& pool_name = state.get_header().name();
@@ -250,25 +243,25 @@ Result<proto::PoolCommand> make_credential_command(const ReplicatedState& state,
     return absl::InvalidArgumentError(fmt::format("a credential's identity must be {0} or {0}+LABEL", pool_name));
   }
   if (identity != pool_name) FEDPOOL_RETURN_IF_ERROR(validate_name(get_identity_label(identity)));
-  if (find_credential(state, identity)) return proto::PoolCommand();
-  if (state.get_header().credentials_size() >= kMaxCredentialCount) {
+  if (state.find_credential(identity) != nullptr) return proto::PoolCommand();
+  if (state.get_snapshot().credentials_size() >= kMaxCredentialCount) {
     return absl::ResourceExhaustedError(
         fmt::format("pool {} has the maximum of {} credentials", pool_name, kMaxCredentialCount));
   }
   proto::PoolCommand command = make_header_command(state, "credential_issued", "issued credential " + identity);
-  *command.mutable_header()->add_credentials() = credential;
+  *command.add_credentials() = credential;
   return command;
 }
 
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RevokeCredentialRequest& request) {
-  const std::optional<int> index = find_credential(state, request.identity());
-  if (!index || (request.has_key() && request.key() != state.get_header().credentials(*index).key())) {
+  const proto::PoolCredential* credential = state.find_credential(request.identity());
+  if (credential == nullptr || (request.has_key() && request.key() != credential->key())) {
     return absl::NotFoundError(
         fmt::format("pool {} has no credential {}", state.get_header().name(), request.identity()));
   }
   proto::PoolCommand command =
       make_header_command(state, "credential_revoked", "revoked credential " + request.identity());
-  command.mutable_header()->mutable_credentials()->DeleteSubrange(*index, 1);
+  command.add_revoked_identities(request.identity());
   return command;
 }
 

@@ -14,7 +14,7 @@
 namespace fedpool::pool {
 
 inline constexpr int kMaxVolumeCount = 20'000;
-inline constexpr int kMaxCredentialCount = 256;
+inline constexpr int kMaxCredentialCount = 20'000;
 
 // Returns the target with the changes of `request`, not yet validated.
 proto::PoolTarget merge_target(proto::PoolTarget target, const proto::SetPoolTargetRequest& request);
@@ -39,8 +39,5 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
 
 // Returns, by shard_index, how far the shards on which the volumes of `command` grow would exceed their grants.
 std::map<uint32_t, uint64_t> compute_excess_bytes(const ReplicatedState& state, const proto::PoolCommand& command);
-
-// Returns the index of the credential in the header.
-std::optional<int> find_credential(const ReplicatedState& state, std::string_view identity);
 
 }  // namespace fedpool::pool

@@ -9,6 +9,7 @@ const proto::LayoutSelection& get_full_selection() {
   static const proto::LayoutSelection selection = [] {
     proto::LayoutSelection full;
     full.set_has_all_volumes(true);
+    full.set_has_all_credentials(true);
     return full;
   }();
   return selection;
@@ -20,6 +21,22 @@ std::set<VolumeId> select_volume_ids(const VolumeNameIndex& name_index, const pr
     if (const auto entry = name_index.find(name); entry != name_index.end()) volume_ids.insert(entry->second);
   }
   return volume_ids;
+}
+
+std::set<std::string_view> select_identities(const proto::LayoutSelection& selection) {
+  if (selection.has_all_credentials()) return {};
+  return {selection.credential_identities().begin(), selection.credential_identities().end()};
+}
+
+void add_selected_credentials(proto::PoolLayout& layout,
+                              const google::protobuf::RepeatedPtrField<proto::PoolCredential>& credentials,
+                              const proto::LayoutSelection& selection) {
+  if (selection.has_all_credentials()) *layout.mutable_credentials() = credentials;
+  const std::set<std::string_view> identities = select_identities(selection);
+  if (identities.empty()) return;
+  for (const proto::PoolCredential& credential : credentials) {
+    if (identities.contains(credential.identity())) *layout.add_credentials() = credential;
+  }
 }
 
 void add_selected_volumes(proto::PoolLayout& layout,

@@ -19,6 +19,12 @@ const proto::LayoutSelection& get_full_selection();
 // Returns the volumes that `selection` has by name.
 std::set<VolumeId> select_volume_ids(const VolumeNameIndex& name_index, const proto::LayoutSelection& selection);
 
+// Returns the identities of the credentials that `selection` names, unless it has all.
+std::set<std::string_view> select_identities(const proto::LayoutSelection& selection);
+
+void add_selected_credentials(proto::PoolLayout& layout,
+                              const google::protobuf::RepeatedPtrField<proto::PoolCredential>& credentials,
+                              const proto::LayoutSelection& selection);
 void add_selected_volumes(proto::PoolLayout& layout,
                           const google::protobuf::RepeatedPtrField<proto::VolumeLayout>& volumes,
                           const proto::LayoutSelection& selection);

@@ -15,7 +15,7 @@
 namespace fedpool::pool {
 namespace {
 
-constexpr size_t kMaxVolumeChangeCount = 4096;
+constexpr size_t kMaxCatalogChangeCount = 4096;
 
 // A volume's key in the metadata map, and the overhead of that entry.
 constexpr uint64_t kCatalogEntryBytes = 56;
@@ -24,6 +24,18 @@ constexpr uint64_t kCatalogEntryBytes = 56;
 auto find_volume_position(auto& volumes, uint32_t volume_id) {
   return std::partition_point(volumes.begin(), volumes.end(),
                               [&](const proto::VolumeLayout& volume) { return volume.volume_id() < volume_id; });
+}
+
+// Returns the first of the sorted `credentials` whose identity is at least `identity`.
+auto find_credential_position(auto& credentials, std::string_view identity) {
+  return std::partition_point(credentials.begin(), credentials.end(), [&](const proto::PoolCredential& credential) {
+    return credential.identity() < identity;
+  });
+}
+
+// The key of its entry repeats the identity.
+uint64_t get_entry_bytes(const proto::PoolCredential& credential) {
+  return kCatalogEntryBytes + credential.identity().size() + credential.ByteSizeLong();
 }
 
 void convert_stored_shard(proto::ShardRecord& shard) {
@@ -46,12 +58,14 @@ ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
     : snapshot_(std::move(snapshot)),
       allocated_bytes_(snapshot_.shards_size()),
       object_counts_(snapshot_.shards_size()),
-      volume_change_base_(snapshot_.catalog_revision()) {
+      catalog_change_base_(snapshot_.catalog_revision()) {
   for (proto::VolumeLayout& volume : *snapshot_.mutable_volumes()) {
     replication::compact_volume(volume);
     index_volume(volume, 1);
   }
   std::ranges::for_each(*snapshot_.mutable_shards(), convert_stored_shard);
+  for (const proto::PoolCredential& credential : snapshot_.credentials()) catalog_bytes_ += get_entry_bytes(credential);
+  if (snapshot_.has_header()) extract_header_credentials();
 }
 
 Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
@@ -60,7 +74,11 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
                                           command.base_revision(), snapshot_.revision()));
   }
   snapshot_.set_revision(snapshot_.revision() + command.skipped_revision_count() + 1);
-  if (command.has_header()) *snapshot_.mutable_header() = command.header();
+  if (command.has_header()) {
+    *snapshot_.mutable_header() = command.header();
+    extract_header_credentials();
+    apply_credentials(command);
+  }
   if (command.has_plan()) {
     *snapshot_.mutable_plan() = command.plan();
     for (int index = snapshot_.shards_size(); index < command.plan().capacity_bytes_size(); ++index) {
@@ -77,7 +95,7 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
     snapshot_.set_layout_revision(snapshot_.revision());
   }
   // The members may have applied the lost commits.
-  if (command.skipped_revision_count() > 0) volume_change_base_ = snapshot_.revision();
+  if (command.skipped_revision_count() > 0) catalog_change_base_ = snapshot_.revision();
   for (const proto::GatewaySession& session : command.gateway_sessions()) {
     auto& sessions = *snapshot_.mutable_gateway_sessions();
     const auto stored = std::ranges::find(sessions, session.session_id(), &proto::GatewaySession::session_id);
@@ -106,7 +124,7 @@ void ReplicatedState::apply_volumes(const proto::PoolCommand& command) {
     if (stored == volumes.end() || stored->volume_id() != volume_id) continue;
     index_volume(*stored, -1);
     volumes.erase(stored);
-    record_volume_change(volume_id);
+    record_catalog_change(VolumeId{volume_id});
   }
   for (const proto::VolumeLayout& volume : command.volumes()) {
     const auto position = find_volume_position(volumes, volume.volume_id());
@@ -116,25 +134,65 @@ void ReplicatedState::apply_volumes(const proto::PoolCommand& command) {
     index_volume(stored, -1);
     replication::compact_volume(stored = volume);
     index_volume(stored, 1);
-    record_volume_change(volume.volume_id());
+    record_catalog_change(VolumeId{volume.volume_id()});
   }
 }
 
-void ReplicatedState::record_volume_change(uint32_t volume_id) {
-  volume_changes_.emplace_back(snapshot_.revision(), VolumeId{volume_id});
-  if (volume_changes_.size() <= kMaxVolumeChangeCount) return;
-  volume_change_base_ = std::max(volume_change_base_, volume_changes_.front().first);
-  volume_changes_.pop_front();
+void ReplicatedState::extract_header_credentials() {
+  proto::PoolHeader& header = *snapshot_.mutable_header();
+  if (header.omits_credentials()) return;
+  auto& credentials = *snapshot_.mutable_credentials();
+  for (const proto::PoolCredential& credential : credentials) catalog_bytes_ -= get_entry_bytes(credential);
+  credentials.Swap(header.mutable_credentials());
+  header.clear_credentials();
+  header.set_omits_credentials(true);
+  std::sort(credentials.pointer_begin(), credentials.pointer_end(),
+            [](const auto* first, const auto* second) { return first->identity() < second->identity(); });
+  for (const proto::PoolCredential& credential : credentials) catalog_bytes_ += get_entry_bytes(credential);
+  catalog_change_base_ = std::max(catalog_change_base_, snapshot_.revision());
 }
 
-std::optional<std::set<VolumeId>> ReplicatedState::list_changed_volumes(uint64_t catalog_revision) const {
-  if (catalog_revision == 0 || catalog_revision < volume_change_base_) return std::nullopt;
-  std::set<VolumeId> volume_ids;
-  for (auto change = volume_changes_.rbegin(); change != volume_changes_.rend() && change->first > catalog_revision;
+void ReplicatedState::apply_credentials(const proto::PoolCommand& command) {
+  auto& credentials = *snapshot_.mutable_credentials();
+  for (const std::string& identity : command.revoked_identities()) {
+    FEDPOOL_CHECK(find_credential(identity) != nullptr, "the revoked identity={} has no credential", identity);
+    const auto stored = find_credential_position(credentials, identity);
+    catalog_bytes_ -= get_entry_bytes(*stored);
+    credentials.erase(stored);
+    snapshot_.set_revocation_revision(snapshot_.revision());
+    record_catalog_change(identity);
+  }
+  for (const proto::PoolCredential& credential : command.credentials()) {
+    FEDPOOL_CHECK(find_credential(credential.identity()) == nullptr, "identity={} has a credential",
+                  credential.identity());
+    const auto index = find_credential_position(credentials, credential.identity()) - credentials.begin();
+    *credentials.Add() = credential;
+    std::rotate(credentials.pointer_begin() + index, credentials.pointer_end() - 1, credentials.pointer_end());
+    catalog_bytes_ += get_entry_bytes(credential);
+    record_catalog_change(credential.identity());
+  }
+}
+
+const proto::PoolCredential* ReplicatedState::find_credential(std::string_view identity) const {
+  const auto credential = find_credential_position(snapshot_.credentials(), identity);
+  return credential != snapshot_.credentials().end() && credential->identity() == identity ? &*credential : nullptr;
+}
+
+void ReplicatedState::record_catalog_change(CatalogKey key) {
+  catalog_changes_.emplace_back(snapshot_.revision(), std::move(key));
+  if (catalog_changes_.size() <= kMaxCatalogChangeCount) return;
+  catalog_change_base_ = std::max(catalog_change_base_, catalog_changes_.front().first);
+  catalog_changes_.pop_front();
+}
+
+std::optional<std::set<CatalogKey>> ReplicatedState::list_catalog_changes(uint64_t catalog_revision) const {
+  if (catalog_revision == 0 || catalog_revision < catalog_change_base_) return std::nullopt;
+  std::set<CatalogKey> keys;
+  for (auto change = catalog_changes_.rbegin(); change != catalog_changes_.rend() && change->first > catalog_revision;
        ++change) {
-    volume_ids.insert(change->second);
+    keys.insert(change->second);
   }
-  return volume_ids;
+  return keys;
 }
 
 void ReplicatedState::append_events(const proto::PoolCommand& command) {
@@ -207,7 +265,11 @@ proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& se
   }
   catalog.set_shard_count(snapshot_.shards_size());
   catalog.set_next_volume_id(get_header().next_volume_id());
-  *catalog.mutable_credentials() = get_header().credentials();
+  catalog.set_revocation_revision(snapshot_.revocation_revision());
+  if (selection.has_all_credentials()) *catalog.mutable_credentials() = snapshot_.credentials();
+  for (const std::string_view identity : select_identities(selection)) {
+    if (const proto::PoolCredential* credential = find_credential(identity)) *catalog.add_credentials() = *credential;
+  }
   return catalog;
 }
 

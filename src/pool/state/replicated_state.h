@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/ids.h"
@@ -14,6 +15,9 @@
 namespace fedpool::pool {
 
 inline constexpr int kMaxEventCount = 128;
+
+// A volume, or the identity of a credential.
+using CatalogKey = std::variant<VolumeId, std::string>;
 
 // The committed state of one pool. Deterministic, and performs no I/O.
 // Invariant: there is one shard record per entry of the plan, and each member of a config has an ACTIVE grant record.
@@ -35,15 +39,16 @@ class ReplicatedState {
 
   [[nodiscard]] const proto::VolumeLayout* find_volume(std::string_view name) const;
   [[nodiscard]] const proto::VolumeLayout* find_volume(VolumeId volume_id) const;
-  // Returns the volumes that were created, resized or deleted after `catalog_revision`, or nullopt if it is too old.
-  [[nodiscard]] std::optional<std::set<VolumeId>> list_changed_volumes(uint64_t catalog_revision) const;
+  [[nodiscard]] const proto::PoolCredential* find_credential(std::string_view identity) const;
+  // Returns the records that were created, changed or deleted after `catalog_revision`, or nullopt if it is too old.
+  [[nodiscard]] std::optional<std::set<CatalogKey>> list_catalog_changes(uint64_t catalog_revision) const;
   // Returns the sum of the volume sizes.
   [[nodiscard]] uint64_t get_volume_bytes() const;
   // Returns, by shard_index, how many bytes the volumes can store in the shard.
   [[nodiscard]] const std::vector<uint64_t>& get_allocated_bytes() const { return allocated_bytes_; }
   // Returns, by shard_index, how many volumes have a stripe in the shard.
   [[nodiscard]] const std::vector<uint64_t>& get_object_counts() const { return object_counts_; }
-  // Returns the metadata space that the volumes take in a member's catalog.
+  // Returns the metadata space that the volumes and credentials take in a member's catalog.
   [[nodiscard]] uint64_t get_catalog_bytes() const { return catalog_bytes_; }
   // Returns the capacity that a replica of the shard needs for those bytes and objects.
   [[nodiscard]] uint64_t get_min_grant_bytes(uint32_t shard_index) const;
@@ -61,7 +66,9 @@ class ReplicatedState {
   void apply_shard(const proto::ShardRecord& shard);
   void apply_volumes(const proto::PoolCommand& command);
   void append_events(const proto::PoolCommand& command);
-  void record_volume_change(uint32_t volume_id);
+  void extract_header_credentials();
+  void apply_credentials(const proto::PoolCommand& command);
+  void record_catalog_change(CatalogKey key);
   // `sign` is -1 for a volume that is deleted or replaced. Requires a compacted volume.
   void index_volume(const proto::VolumeLayout& volume, int sign);
 
@@ -70,9 +77,9 @@ class ReplicatedState {
   std::vector<uint64_t> allocated_bytes_;
   std::vector<uint64_t> object_counts_;
   uint64_t catalog_bytes_ = 0;
-  // Every change of a volume after volume_change_base_, with its revision, oldest first.
-  std::deque<std::pair<uint64_t, VolumeId>> volume_changes_;
-  uint64_t volume_change_base_ = 0;
+  // Every change of a record after catalog_change_base_, with its revision, oldest first.
+  std::deque<std::pair<uint64_t, CatalogKey>> catalog_changes_;
+  uint64_t catalog_change_base_ = 0;
 };
 
 proto::PoolEvent& add_event(proto::PoolCommand& command, std::string kind, std::string message);

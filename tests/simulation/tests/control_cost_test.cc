@@ -125,6 +125,66 @@ TEST(LayoutLookup, CallsNoMemberDuringAnElection) {
   EXPECT_EQ(test_hooks::get_coverage_counts().at("pool.layout_without_manager"), collection_count);
 }
 
+TEST(PoolCredentials, CostTheSameAtAnyCountAndOutlastTheVoters) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 1, .hardware = {.device_bytes = 16 * kGiB}});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  admin::AdminClient& admin = cluster.get_admin();
+  const auto issue_credential = [&](const std::string& label) {
+    return cluster.run_task(admin.issue_credential("db", label)).value().key();
+  };
+  const auto find_key = [&](const std::string& label) {
+    return cluster.run_task(cluster.get_gateways().front().get_catalog().get_credential_key("db", "db+" + label));
+  };
+  std::vector<uint64_t> byte_counts;
+  size_t credential_count = 0;
+  for (const size_t expected_count : {50, 2000}) {
+    for (; credential_count < expected_count; ++credential_count)
+      issue_credential(fmt::format("guest-{}", credential_count));
+    // The minimum excludes snapshots and gossip.
+    uint64_t& min_bytes = byte_counts.emplace_back(UINT64_MAX);
+    for (int sample = 0; sample < 5; ++sample) {
+      std::vector<TrafficCounters*> counters;
+      for (const SimulatedServer& server : cluster.get_servers())
+        counters.push_back(&(cluster.get_network().get_sent_traffic(server.get_process()) = {}));
+      const std::string key = issue_credential("revoked");
+      EXPECT_EQ(find_key("revoked").value().key, key);
+      ASSERT_OK(cluster.run_task(admin.revoke_credential("db", "revoked")));
+      uint64_t byte_count = 0;
+      for (const TrafficCounters* traffic : counters) byte_count += traffic->byte_count;
+      min_bytes = std::min(min_bytes, byte_count);
+    }
+  }
+  EXPECT_LT(byte_counts.back(), byte_counts.front() * 5 / 4);
+
+  const std::string key = issue_credential("guest-1234");
+  const auto expect_credentials = [&] {
+    cluster.get_gateways().front().crash();
+    cluster.get_gateways().front().start();
+    EXPECT_EQ(find_key("guest-1234").value().key, key);
+    EXPECT_FALSE(find_key("revoked").ok());
+    EXPECT_EQ(cluster.run_task(admin.list_credentials("db")).value().size(), credential_count);
+  };
+  // The members answer from their disks.
+  const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  std::vector<std::string> lost_names;
+  for (SimulatedServer& server : cluster.get_servers()) server.crash();
+  for (SimulatedServer* server : voters) {
+    const auto get_name = [](const proto::ShardMember& member) { return member.server().name(); };
+    if (std::ranges::count(config.replicas(), server->get_name(), get_name) == 0)
+      lost_names.push_back(server->get_name());
+  }
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (std::ranges::count(lost_names, server.get_name()) == 0) server.start();
+  }
+  cluster.advance_time(20s);
+  ASSERT_EQ(cluster.find_manager(pool_id), nullptr);
+  expect_credentials();
+  ASSERT_OK(remove_and_recover(cluster, lost_names));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 1min));
+  expect_credentials();
+}
+
 TEST(GatewayCredential, CallsOnlyTheDirectoryAndRemainsRevocable) {
   for (const size_t servers_per_rack : {2, 8}) {
     LoadedCluster cluster({.rack_count = 8, .servers_per_rack = servers_per_rack});

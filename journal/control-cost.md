@@ -77,6 +77,23 @@ So the command now asks the voters of the directory, and gossip spreads a readmi
 server (simulated, 16 and 64 servers). It uses their gossip state, not the Raft log, because a revocation must work without a quorum.
 `gateway revoke` still calls every server, since it promises that their links are closed when it returns.
 
+## Pool credentials
+
+A pool could have 256 credentials, too few for one per guest. They were part of the pool's header, and so of every command, every
+update of a member and every layout that a gateway fetched.
+
+| Option | Assessment |
+|---|---|
+| Derive each key from a seed of the pool, and store only revocations | The first plan. Rejected: a gateway needs the seed, so a compromised one could make keys for labels that were never issued, and revoking every credential would not lock it out. Revocations also grow with the pool's age, and `credential list` needs the labels anyway |
+| Raise the limit | 20,000 would add about 1.2 MB to each of those messages |
+| One catalog record per credential, as for volumes | Chosen. A change sends one record, and a gateway fetches only the identities that connect to it |
+
+Issuing, looking up and revoking a credential now costs the same traffic among 50 and 2,000 (simulated). The limit is 20,000, like that of
+volumes. A header of release 0.4.1 replaces the whole list when it is applied, so old logs replay with their revocations.
+
+A gateway used to keep the newest list, which no stale answer could undo. It now keeps only the revision of the latest revocation, and
+admits no new connection on the strength of an older layout.
+
 ## Removed servers
 
 A joining server merged all removed servers in one event loop step: 0.03 to 0.6 s for 87,600, one year at ten an hour, and up to 2.7 s

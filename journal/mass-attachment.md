@@ -21,8 +21,11 @@ runs all servers are then killed and restarted. Compilers used the same core, so
 | All of the above; with a cold start | 1,000 | Not counted | 0 | 0 | 4 |
 | Links and heartbeats adapt to one late peer; with a cold start | 1,000 | Not counted | 0 | 0 | 12 |
 | The same with 0.4 requests a second, and the cold start before all have attached | 1,000 | Not counted | 11 | 17 | 0 |
+| The final build, with a load average above 100; with a cold start | 1,000 | Not counted | 4, all in the cold start | 0 | 0 |
 
-The attachments take longer than before: 80 s instead of 50 s until the last of 1,000.
+The last of 1,000 volumes attached after 50 to 80 s, and after 50 s before. **The goal of no error and no move is not always met** at this
+overload. The 12 moves were all off one server, 50 s after the cold start; their cause was not found. A request still fails if two members of
+its shard answer nothing for 25 s.
 
 ## The loops
 

@@ -26,7 +26,8 @@ Result<std::string> read_small_file(const std::filesystem::path& path) {
 }
 
 Status replace_file(const std::filesystem::path& path, std::string_view contents) {
-  const std::string temporary_path = path.string() + ".tmp";
+  // Several processes may replace one file.
+  const std::string temporary_path = path.string() + ".tmp" + std::to_string(gettid());
   const FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC | O_DSYNC, 0644));
   if (file.is_open()) {
     errno = ENOSPC;  // A short write sets no error code.
@@ -34,7 +35,9 @@ Status replace_file(const std::filesystem::path& path, std::string_view contents
         ::rename(temporary_path.c_str(), path.c_str()) == 0 && sync_parent_directory(path))
       return absl::OkStatus();
   }
-  return absl::ErrnoToStatus(errno, "cannot write " + path.string());
+  Status status = absl::ErrnoToStatus(errno, "cannot write " + path.string());
+  unlink(temporary_path.c_str());
+  return status;
 }
 
 Status make_directory(const std::filesystem::path& path) {

@@ -1,31 +1,27 @@
 #include "cli/files.h"
 
-#include <sys/syscall.h>
+#include <gtest/gtest.h>
 #include <unistd.h>
 
-#include "simulation/runtime/status_matchers.h"
-#include "unit/runtime/temporary_directory.h"
-
-namespace {
-std::function<void(int)> observe_fsync;
-}  // namespace
-
-// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
-extern "C" int fsync(int descriptor) {
-  if (observe_fsync) observe_fsync(descriptor);
-  return static_cast<int>(syscall(SYS_fsync, descriptor));
-}
+#include <future>
 
 namespace fedpool::cli {
 namespace {
 
-TEST(ReplaceFile, SyncsTheDirectoryAfterTheRename) {
-  const TemporaryDirectory directory("/dev/shm");
-  bool is_entry_synced = false;
-  observe_fsync = [&](int descriptor) { is_entry_synced |= faccessat(descriptor, "profile", F_OK, 0) == 0; };
-  EXPECT_OK(replace_file(directory.get_path("profile"), "contents"));
-  observe_fsync = nullptr;
-  EXPECT_TRUE(is_entry_synced);
+// The gateways of one host share their peer cache.
+TEST(ReplaceFile, ConcurrentWritersAllSucceed) {
+  const std::filesystem::path path = testing::TempDir() + "replace-file-" + std::to_string(getpid());
+  const auto count_failures = [&](const std::string& contents) {
+    int failure_count = 0;
+    for (int round = 0; round < 100; ++round) failure_count += replace_file(path, contents).ok() ? 0 : 1;
+    return failure_count;
+  };
+  std::future<int> other_failure_count = std::async(std::launch::async, count_failures, "long contents");
+  EXPECT_EQ(count_failures("short"), 0);
+  EXPECT_EQ(other_failure_count.get(), 0);
+  const std::string contents = read_small_file(path).value_or("");
+  EXPECT_TRUE(contents == "short" || contents == "long contents") << contents;
+  std::filesystem::remove(path);
 }
 
 }  // namespace

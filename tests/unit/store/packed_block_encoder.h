@@ -10,7 +10,8 @@ namespace fedpool::store {
 // Encodes a block as format versions 3 and 4 did. `data` must compress enough to leave room for `fragment`.
 inline Buffer encode_packed_block(ByteSpan data, const JournalFragment& fragment) {
   std::string compressed(kBlockBytes, 0);
-  compressed.resize(LZ4_compress_default(to_text(data).data(), compressed.data(), kBlockBytes, kBlockBytes));
+  compressed.resize(
+      LZ4_compress_default(reinterpret_cast<const char*>(data.data()), compressed.data(), kBlockBytes, kBlockBytes));
   Encoder encoder;
   encoder.put_fixed(static_cast<uint16_t>(fragment.bytes.size()));
   encoder.put_fixed(static_cast<uint16_t>(compressed.size()));

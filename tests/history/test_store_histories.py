@@ -61,6 +61,8 @@ TOPOLOGIES = {
         1, 1, [1], DEFRAGMENTATION_FAULTS, disk_mib=128, is_sold_out=True, is_upgraded=True
     ),
     "sold_out": StoreTopology(3, 1, [3], [*CRASH_FAULTS, "erase_disk"], disk_mib=160, is_sold_out=True),
+    "sold_out_small": StoreTopology(3, 1, [3], [*CRASH_FAULTS, "erase_disk"], disk_mib=48, is_sold_out=True),
+    "sold_out_clients": StoreTopology(3, 1, [3], CLIENT_FAULTS, disk_mib=96, is_sold_out=True, disk_iops=4000),
     "upgraded": StoreTopology(
         4, 1, [3], [*CRASH_FAULTS, "isolate_rack"], disk_mib=128, is_sold_out=True, is_upgraded=True
     ),

@@ -146,7 +146,8 @@ class StoreSchedule(Schedule):
 
     @contextmanager
     def open_client(self, volume_name: str, gateway_name: str = GATEWAYS[0]) -> Iterator[RecordingClient]:
-        uri = self.fleet.get_uri(f"{self.pool_name}/{volume_name}", gateway_name)
+        make_uri = self.make_tls_uri if gateway_name == GATEWAYS[1] else self.fleet.get_uri
+        uri = make_uri(f"{self.pool_name}/{volume_name}", gateway_name)
         with self.get_history_path(self.pool_name, volume_name).open("ab", buffering=0) as output:
             layout = UNALIGNED_LAYOUT if volume_name == "unaligned" else ALIGNED_LAYOUT
             yield RecordingClient(uri, f"{gateway_name}/probe", output, layout)
@@ -204,13 +205,13 @@ class StoreSchedule(Schedule):
 
     def probe_pools(self, pool_names: list[str], expects_writes: bool = False) -> None:
         def probe_volume(name: str) -> None:
-            with self.open_client(name) as client:
-                errors = client.complete_requests([Request("read", range(1))]) or client.read_volume()
+            with self.open_client(name) as client, self.open_client(name, GATEWAYS[1]) as tls_client:
+                errors = tls_client.read_volume(SECTORS_PER_MIB) | client.read_volume()
                 if expects_writes and name != "guest":
                     sectors = range(client.get_sector_count())[::1000][:200]
                     errors |= client.complete_requests([Request("write", range(first, first + 1)) for first in sectors])
                 if errors:
-                    self.report_failure(f"{name} is unavailable: {errors}")
+                    self.report_failure(f"{name} is unavailable: {errors} {client.last_error} {tls_client.last_error}")
 
         with ThreadPoolExecutor() as executor:
             list(executor.map(probe_volume, self.topology.volume_names))

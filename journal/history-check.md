@@ -161,5 +161,5 @@ As a control, the FUSE file acknowledged the last 100 ms of writes without stori
 | Failure | Cause |
 |---|---|
 | A recorder never ended, twice. | The harness. The host of its gateway had lost power, and its TCP socket had no keepalive; the second time, during the handshake. |
-| A sold-out disk of 148 MiB was rebuilt at 0.55 MiB/s, so `sold_out` timed out in 3 of 4 runs, with the old and the new store. | Six fleets shared four processors. By reading: repair backs off while pings queue for more than 0.5 ms, also if the pool's target is 60 s. |
-| `recovery3` rejects the plan of `cluster recover`. No write was lost. | With two lost racks of three copies, the plan now warns of a loss "if it was moved, or its copies were lowered". The check rejects every warning of a loss. |
+| A sold-out disk of 148 MiB was rebuilt at 0.55 MiB/s, so `sold_out` timed out in 4 of 5 runs, with the old and the new store. `sold_out_small` passes. | The processors were shared with other work. By reading: repair backs off while pings queue for more than 0.5 ms, also if the pool's target is 60 s. |
+| `recovery3` and `recovery6` reject the plan of `cluster recover`. No write was lost. | If a majority of the copies is lost, the plan now warns of a loss "if it was moved, or its copies were lowered". The check rejects every warning of a loss. |

@@ -1,5 +1,7 @@
 # Writes that cost more than their grants
 
+Only servers with a write cost of 1 still do this; see [sold-write-cost](sold-write-cost.md).
+
 ## Problem
 
 Grants count one device unit per write, but uniform writes of mixed sizes cost a nearly full store 1.5

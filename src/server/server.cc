@@ -15,6 +15,7 @@
 #include "server/name_guard.h"
 #include "server/rollback_detector.h"
 #include "shaper/store_pacing.h"
+#include "shaper/write_cost.h"
 
 namespace fedpool::server {
 namespace {
@@ -78,6 +79,7 @@ class StorageServer final : public Server {
     auto store = co_await options_.factories.open_store(runtime_, shaper_->get_metered_device(),
                                                         {.handle_fatal_error = options_.handle_fatal_error,
                                                          .pacing = shaper::make_store_pacing(*shaper_),
+                                                         .is_oversold = [this] { return is_oversold_; },
                                                          .profile = options_.profile,
                                                          .memory_limit_bytes = options_.memory_limit_bytes});
     FEDPOOL_CO_RETURN_IF_ERROR(store.status());
@@ -96,6 +98,7 @@ class StorageServer final : public Server {
     const Result<double> write_surcharge =
         co_await market::resolve_write_surcharge(*store_, options_.write_cost, is_new_disk);
     FEDPOOL_CO_RETURN_IF_ERROR(write_surcharge.status());
+    is_oversold_ = shaper::is_overselling(*write_surcharge);
     ref_.set_server_id(to_number(store_->get_server_id()));
     ref_.set_name(options_.name);
     ref_.set_rack(options_.rack);
@@ -342,6 +345,7 @@ class StorageServer final : public Server {
   ServerAccessPolicy access_policy_{
       [this](const std::string& name) { return membership_->get_gateway_generation(name); },
       [this](PoolId pool_id) { return get_pool_name(pool_id); }};
+  bool is_oversold_ = false;
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;
   std::optional<RollbackDetector> detector_;

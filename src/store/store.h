@@ -22,6 +22,9 @@ struct StoreOptions {
   // destroy the store.
   std::function<void(const Status&)> handle_fatal_error;
   BackgroundPacing pacing;
+  // Whether the server sells writes below their cost. A saturated device then makes strays up to a higher fill, instead
+  // of delaying commits until the log has space.
+  std::function<bool()> is_oversold = [] { return false; };
   // The declared performance of the device. The default is that of an NVMe drive.
   DeviceProfile profile{.iops = 100'000, .bandwidth_bytes_per_second = 2e9, .latency = 100us};
   // Limits the memory for the index, the free space and the caches. 0 means 1/256 of the device and at least 1 GiB,

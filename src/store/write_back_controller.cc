@@ -9,6 +9,8 @@ namespace {
 constexpr double kMinFillFraction = 0.55;
 // Below this, strays cost a write less than the log does, so a saturated device makes them.
 constexpr double kMinUrgentFillFraction = 0.7;
+// The same for an oversold device, which may never have the time for all write-backs.
+constexpr double kMinOversoldUrgentFillFraction = 0.85;
 // So few strays are cheap to gather later.
 constexpr double kMinPlacedFillFraction = 0.004;
 // Small strays are cached while this share of them has several blocks, because reading them needs a request for each.
@@ -62,7 +64,8 @@ bool WriteBackController::does_place_new_data() const {
 }
 
 bool WriteBackController::may_log() const {
-  return compute_fill_fraction() >= kMinUrgentFillFraction ||
+  return compute_fill_fraction() >=
+             (options_.is_oversold() ? kMinOversoldUrgentFillFraction : kMinUrgentFillFraction) ||
          cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_cell_blocks());
 }
 

@@ -16,8 +16,9 @@ constexpr uint64_t kBatchWrites = 3;
 // Writes are reversible and released by the next batch, like those of a replica.
 class CostHarness : public StoreHarness {
  public:
-  CostHarness(uint64_t fill_percent, History history) {
-    EXPECT_OK(open({.uses_write_back = history != History::kFragmented}));
+  CostHarness(uint64_t fill_percent, History history, StoreOptions options = {}) {
+    options.uses_write_back = history != History::kFragmented;
+    EXPECT_OK(open(std::move(options)));
     block_count_ = round_up(store->get_capacity_bytes() / kBlockBytes * fill_percent / 100, kCellBlocks);
     if (history == History::kFresh) {
       EXPECT_OK(fill_blocks(block_count_, {1, 1}));
@@ -118,6 +119,25 @@ TEST_P(StoreCostTest, StaysWithinItsBounds) {
 INSTANTIATE_TEST_SUITE_P(FillsAndAges, StoreCostTest,
                          testing::Combine(testing::Values(50, 60, 87, 95),
                                           testing::Values(History::kFresh, History::kAged, History::kFragmented)));
+
+TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
+  const auto measure_saturated_writes = [](uint64_t fill_percent, bool is_oversold) {
+    Scheduler* scheduler = nullptr;
+    const auto delay_permit = [&](uint64_t, BackgroundPriority) -> Task<BackgroundPermit> {
+      co_await sleep_for(*scheduler, 1h);
+      co_return nullptr;
+    };
+    CostHarness harness(fill_percent, History::kFresh,
+                        {.pacing = {.acquire_permit = delay_permit}, .is_oversold = [=] { return is_oversold; }});
+    scheduler = &harness.process;
+    const double write_units = harness.measure_writes(4, 1500, kBatchWrites, /*alignment=*/4);
+    EXPECT_OK(harness.restart());
+    EXPECT_EQ(harness.verify_blocks(UINT64_MAX), 0);
+    return write_units;
+  };
+  EXPECT_LT(measure_saturated_writes(75, /*is_oversold=*/true), 0.8 * measure_saturated_writes(75, false));
+  EXPECT_EQ(measure_saturated_writes(90, /*is_oversold=*/true), measure_saturated_writes(90, false));
+}
 
 TEST(StoreCostTest, RetainedBlocksStayWhereTheyAreAndAddLittleCost) {
   uint64_t& replaced_count = test_hooks::get_coverage_counts().at("store.retained_home_replaced") = 0;

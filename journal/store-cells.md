@@ -83,3 +83,34 @@ Fleets that sell at a cost of 1 are not helped, and some are worse: a disk now a
 | `mixed_small`, of 95 | 8 to 37 | 46 |
 | `write_cost`, of 30 | 5 to 13 | 17 to 19 |
 
+
+## Oversold fleets
+
+The table above predates the shaper's fix that keeps repairs from overtaking write-backs. The trials below start from aefa8277, which has it. They
+sell 80% at a cost of 1, and count missed windows. Seeds 6002, 6015 and 6036 are from `run_generated.py --nominal`, full but not aged. Before
+that fix they missed 36, 37 and 22 windows. A dash was not run.
+
+| Trial | `write_cost`, of 30 | `mixed_small`, of 95 | 6002, of 48 | 6015, of 52 | 6036, of 64 |
+|---|---|---|---|---|---|
+| Unchanged: commits wait for the log from 70% full | 16 | 43 | 10 | 26 | 7 |
+| **Commits wait from 85% full (chosen)** | 16 | 4 | 10 | 26 | 7 |
+| Commits wait from 92% full | 13 | - | - | - | - |
+| Strays at any fill while the log is full | 18 | 4 | 10 | 26 | 7 |
+| The same, with a log of half the size | 17 | 28 | 29 | 17 | 12 |
+| Strays at any fill, and paced write-backs from 3/4 of the free cells | 18 | 2 | 8 | - | - |
+| Strays at any fill, and no defragmentation under load | 15 | 3 | - | - | - |
+| No overwrite uses the log, and no defragmentation under load | 14 | 20 | 25 | 11 | 11 |
+| Only: overwrites above 16 KiB are strays | - | 41 | 10 | 29 | 6 |
+| Only: no defragmentation under load | 14 | 44 | 4 | 28 | - |
+| Only: paced write-backs from 5/4 of the free cells instead of 1/2 | 12 | 37 | 8 | 24 | 7 |
+
+A server at `--write-cost 1` therefore makes strays up to 85% full while its log is full. Any other cost keeps 70%. With seeds 1 to 3,
+`mixed_small` goes from 43, 11 and 50 missed windows to 4, 4 and 6, and its longest request from 1,328 ms to 155 ms. `self_fragmentation` misses
+4 of 60 either way. No run was long enough to show what the additional strays cost a disk that stays saturated for hours.
+
+- **Strays at any fill were a wrong guess.** They shorten the longest request of `write_cost` from 1,616 ms to 657 ms, but the scenario then never
+  recovers: its last window has 4 misses instead of 0. With a threshold of 92% it has 2.
+- **`write_cost` stays worse** than with the old store, which missed 5 to 13 windows. No trial reached 5.
+- **Seed 6015 has writes that time out after 25 s,** with "no write quorum", in shards whose replica is being replaced after a silent rack
+  failure. The chosen change does not affect that. They disappear with a log of half the size or without a log, where the longest request takes
+  78 ms and 63 ms.

@@ -155,6 +155,8 @@ void BlockAllocator::close_stray_run() {
 }
 
 void BlockAllocator::allocate_runs(BlockUse use, uint64_t block_count, RunList& runs) {
+  // An earlier use may have taken a part of a cell in the withheld zone, whose remainder is then withheld too.
+  if (free_space_.get_free_block_count() < block_count) free_space_.withhold_zone({});
   if (use == BlockUse::kStray && get_stray_source() != TailAreas::StraySource::kCells) {
     return free_space_.take_fewest_runs(block_count, runs, SpaceKind::kHoles, !may_strays_take_cells());
   }

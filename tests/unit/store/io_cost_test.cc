@@ -119,6 +119,19 @@ INSTANTIATE_TEST_SUITE_P(FillsAndAges, StoreCostTest,
                          testing::Combine(testing::Values(50, 60, 87, 95),
                                           testing::Values(History::kFresh, History::kAged, History::kFragmented)));
 
+TEST(StoreCostTest, SingleFirstWritesStayWithinTheBoundOfOverwrites) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  std::vector<uint64_t> order(5000);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::shuffle(order, harness.simulation.get_random());
+  harness.device.get_counters() = {};
+  for (const uint64_t index : order) ASSERT_OK(harness.write(make_write({index, index + 1}, {1, 1})));
+  harness.simulation.advance_time(5s);
+  EXPECT_LE(harness.device.get_counters().write_units / order.size(),
+            bound_write_units(kBlockBytes) + kUnbatchedWriteUnits);
+}
+
 TEST(StoreCostTest, RetainedBlocksStayWhereTheyAreAndAddLittleCost) {
   uint64_t& replaced_count = test_hooks::get_coverage_counts().at("store.retained_home_replaced") = 0;
   CostHarness harness(80, History::kAged);

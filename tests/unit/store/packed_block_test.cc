@@ -133,6 +133,17 @@ TEST_F(PackedStoreTest, OpensTheStoredDiskOfFormatVersion3) {
   EXPECT_GT(get_coverage_count("store.fragment_recovered"), recovered_count);
   for (uint64_t count = 0; count < kFixtureWriteCount; ++count) make_next_write();
   expect_current_blocks();
+
+  // The packed blocks are overwritten and defragmented.
+  const uint64_t evacuated_count = get_coverage_count("store.zone_evacuated");
+  for (const Duration duration : {0ms, 30010ms, 30100ms, 120000ms}) {
+    simulation.advance_time(duration);
+    overwrite_blocks(50);
+    expect_current_blocks();
+    ASSERT_OK(restart());
+    expect_current_blocks();
+  }
+  EXPECT_GT(get_coverage_count("store.zone_evacuated"), evacuated_count);
 }
 
 }  // namespace

@@ -139,6 +139,19 @@ TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
   EXPECT_EQ(measure_saturated_writes(90, /*is_oversold=*/true), measure_saturated_writes(90, false));
 }
 
+TEST(StoreCostTest, SingleFirstWritesStayWithinTheBoundOfOverwrites) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  std::vector<uint64_t> order(5000);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::shuffle(order, harness.simulation.get_random());
+  harness.device.get_counters() = {};
+  for (const uint64_t index : order) ASSERT_OK(harness.write(make_write({index, index + 1}, {1, 1})));
+  harness.simulation.advance_time(5s);
+  EXPECT_LE(harness.device.get_counters().write_units / order.size(),
+            bound_write_units(kBlockBytes) + kUnbatchedWriteUnits);
+}
+
 TEST(StoreCostTest, RetainedBlocksStayWhereTheyAreAndAddLittleCost) {
   uint64_t& replaced_count = test_hooks::get_coverage_counts().at("store.retained_home_replaced") = 0;
   CostHarness harness(80, History::kAged);

@@ -87,13 +87,14 @@ Fleets that sell at a cost of 1 are not helped, and some are worse: a disk now a
 ## Oversold fleets
 
 The table above predates the shaper's fix that keeps repairs from overtaking write-backs. The trials below start from aefa8277, which has it. They
-sell 80% at a cost of 1, and count missed windows. Seeds 6002, 6015 and 6036 are from `run_generated.py --nominal`, full but not aged. Before
-that fix they missed 36, 37 and 22 windows. A dash was not run.
+sell 80% at a cost of 1, and count missed windows. Seeds 6002, 6015 and 6036 are from `run_generated.py --nominal`, full but not aged. An earlier
+build missed 36, 37 and 22 of their windows. A dash was not run.
 
 | Trial | `write_cost`, of 30 | `mixed_small`, of 95 | 6002, of 48 | 6015, of 52 | 6036, of 64 |
 |---|---|---|---|---|---|
 | Unchanged: commits wait for the log from 70% full | 16 | 43 | 10 | 26 | 7 |
 | **Commits wait from 85% full (chosen)** | 16 | 4 | 10 | 26 | 7 |
+| The same, without the shaper's fix (6cfd1227) | 16 | - | 16 | 8 | 7 |
 | Commits wait from 92% full | 13 | - | - | - | - |
 | Strays at any fill while the log is full | 18 | 4 | 10 | 26 | 7 |
 | The same, with a log of half the size | 17 | 28 | 29 | 17 | 12 |
@@ -113,4 +114,5 @@ A server at `--write-cost 1` therefore makes strays up to 85% full while its log
 - **`write_cost` stays worse** than with the old store, which missed 5 to 13 windows. No trial reached 5.
 - **Seed 6015 has writes that time out after 25 s,** with "no write quorum", in shards whose replica is being replaced after a silent rack
   failure. The chosen change does not affect that. They disappear with a log of half the size or without a log, where the longest request takes
-  78 ms and 63 ms.
+  78 ms and 63 ms, and also without the shaper's fix (81 ms). So continuous write-backs probably starve the repair, which copies only 8% of
+  the lost bytes in the run. Why writes then lack a quorum is not known, and this is not fixed.

@@ -94,7 +94,7 @@ build missed 36, 37 and 22 of their windows. A dash was not run.
 |---|---|---|---|---|---|
 | Unchanged: commits wait for the log from 70% full | 16 | 43 | 10 | 26 | 7 |
 | **Commits wait from 85% full (chosen)** | 16 | 4 | 10 | 26 | 7 |
-| The same, without the shaper's fix (6cfd1227) | 16 | - | 16 | 8 | 7 |
+| The same, without the shaper's fix (6cfd1227) | 16 | 57 | 16 | 8 | 7 |
 | Commits wait from 92% full | 13 | - | - | - | - |
 | Strays at any fill while the log is full | 18 | 4 | 10 | 26 | 7 |
 | The same, with a log of half the size | 17 | 28 | 29 | 17 | 12 |

@@ -450,7 +450,7 @@ Task<Status> AdminClient::revoke_credential(std::string pool_name, std::string l
   // The call may have been repeated after a manager had applied it.
   const Status status = (co_await call_manager(pool_name, request)).status();
   if (!status.ok() && !absl::IsNotFound(status)) co_return status;
-  if (!layout->credentials().empty()) co_return absl::OkStatus();
+  if (status.ok() || !layout->credentials().empty()) co_return absl::OkStatus();
   co_return absl::NotFoundError(fmt::format("pool '{}' has no credential '{}'", pool_name, label));
 }
 

@@ -49,8 +49,13 @@ class HiddenBlockCheck {
     if (!quorum_->is_read_quorum(MemberSet(serving_peers_).set(own_index_), current_)) co_return std::nullopt;
     for (const CorruptRange& range : void_ranges) {
       const MergedExtents extents = co_await resolve_range(range.volume_id, range.blocks);
-      const auto* hidden = std::ranges::find_if(
-          extents, [](const MergedExtent& extent) { return extent.is_undecided || extent.is_lost; });
+      const CommitState& commit_state = commit_states_.at(range.volume_id);
+      // A read stores a deferred version, or the original of an incomplete rewrite, again.
+      const auto* hidden = std::ranges::find_if(extents, [&](const MergedExtent& extent) {
+        const VersionedRange write{extent.version, extent.blocks};
+        return extent.is_lost || (extent.is_undecided && !commit_state.is_awaiting_read(write) &&
+                                  !commit_state.has_incomplete_rewrite(write));
+      });
       if (hidden == extents.end()) continue;
       FEDPOOL_COVER("replication.hidden_block_found");
       co_return CorruptRange{range.volume_id, hidden->blocks, /*is_lost=*/true};

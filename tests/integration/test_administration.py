@@ -41,7 +41,7 @@ def test_watch_prints_one_json_line_per_refresh(cluster: LocalCluster, tmp_path:
 
 @pytest.mark.parametrize("flag", ["--http-listen", "--nbd-listen"])
 def test_gateway_exits_if_its_address_is_in_use(cluster: LocalCluster, flag: str) -> None:
-    with pytest.raises(CommandError, match=r"exited 1.*already in use"):
+    with pytest.raises(CommandError, match=r"(?s)exited 1.*already in use"):
         cluster.cli.run("gateway", "run", flag, cluster.http_address)
 
 

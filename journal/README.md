@@ -28,6 +28,8 @@ Read these first:
 | | [shared-gateway](shared-gateway.md) | Memory and pacing of large requests |
 | | [wide-pools](wide-pools.md) | Catalog deltas, shard bitmaps and shared lookups |
 | | [store-layout](store-layout.md) | Four disk layouts and their device cost |
+| | [store-cells](store-cells.md) | A write cost that does not depend on fill or age |
+| | [snapshots](snapshots.md) | The design, and the control plane that precedes its data path |
 | | [store-background-work](store-background-work.md) | Pacing, caching, backfill on full disks, defragmentation |
 | | [store-write-cost](store-write-cost.md) | Where the extra units go; packed blocks; the overload by mixed writes |
 | | [write-overhead](write-overhead.md) | Keeping the promise when a write costs more than its grant |
@@ -46,9 +48,11 @@ Read these first:
 | | [lost-blocks](lost-blocks.md) | Moving a shard with a block that has no intact copy |
 | | [large-disks](large-disks.md) | Catch-up, fences, repair and scrub at 1.5 TB |
 | | [hot-blocks](hot-blocks.md) | Writes that wait for the same block |
+| | [vhost-user](vhost-user.md) | vhost-user-blk; requests in flight across a crash and a migration |
 | | [nbd-server](nbd-server.md) | The NBD front end |
 | | [slo-causes](slo-causes.md) | Each missed window traced to its cause, with a counterfactual |
 | Control plane | [market](market.md) | Bids, prices and packing |
+| | [sold-write-cost](sold-write-cost.md) | One cost function; admission by the tail; the rack reserve |
 | | [stranded-resources](stranded-resources.md) | Selling 85% in any arrival order; each price by itself |
 | | [pool-manager](pool-manager.md) | Repair, moves and bidding storms |
 | | [incremental-manager](incremental-manager.md) | Passes that cost what changed |
@@ -63,12 +67,14 @@ Read these first:
 | | [explicit-recovery](explicit-recovery.md) | Why `server remove` changes no quorum |
 | | [deletion-and-names](deletion-and-names.md) | Confirmation without exceptions; short export names |
 | | [control-cost](control-cost.md) | Control paths that grew with the pool, the fleet or its age |
+| | [mass-attachment](mass-attachment.md) | The feedback loops of many attachments on busy processors |
 | | [one-control-plane](one-control-plane.md) | Deleting the switch at 720 servers |
 | | [overload](overload.md) | The feedback loops that kept a large fleet saturated, and the cost of an idle server |
 | | [repair spread](repair-spread.md) | Over how many servers and racks to spread a pool |
 | Speed | [baseline](baseline.md) | The commit that later versions are measured against |
 | | [speed-prototypes](speed-prototypes.md) | Profiles, Vitastor, and prototypes of a faster data path; why not io_uring, UDP or leases |
 | | [speed-benchmark](speed-benchmark.md) | A cheap client, encrypted links and a measured roofline |
+| | [request-path](request-path.md) | The gateway's request path, and each step by itself |
 | | [tls-records](tls-records.md) | One record layer for all TLS streams |
 | | [event-loop](event-loop.md) | The event loop and peer links |
 | | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |

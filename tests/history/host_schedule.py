@@ -8,7 +8,6 @@ import errno
 import json
 import os
 import random
-import re
 import signal
 import subprocess
 import sys
@@ -434,13 +433,13 @@ class Schedule:
         self.fleet.destroy_disks(*names)
 
         def execute_plan() -> bool:
-            plan_id = cli.run_json("cluster", "recover")["plan_id"]
-            text = cli.run("cluster", "recover")
-            log_progress(text)
-            if warnings := set(re.findall("MAY BE LOST.*", text)):
-                self.report_failure(f"the plan gives up acknowledged writes: {warnings}")
-            if plan_id:
-                cli.run("cluster", "recover", "--confirm", plan_id)
+            plan = cli.run_json("cluster", "recover")
+            log_progress(cli.run("cluster", "recover"))
+            # The survivors of a majority cannot know that the shard has not moved, so may_lack_writes may be set.
+            if any(shard["may_lack_known_writes"] for pool in plan["pools"] for shard in pool["shards"]):
+                self.report_failure("the plan gives up acknowledged writes")
+            if plan["plan_id"]:
+                cli.run("cluster", "recover", "--confirm", plan["plan_id"])
             return True
 
         with self.check_rack_shortage(len(self.racks) - self.lost_rack_count):

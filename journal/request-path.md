@@ -48,7 +48,10 @@ Trims of written blocks went from 13 (11-16) to 29 (26-55) thousand a second, an
 
 ## Sector writes
 
-A write of a partial block now takes along the queued writes that directly follow it, just before it is sent. They must have its origin, so that its check of the connection
+**This was withdrawn; dc537bc5 has it.** In default seed 70002916, a cancelled write took effect after a later read: its bytes were already
+in the write that had taken it along, and only the cancellation of that one would have ended the epoch. A new attempt must end it for either.
+
+A write of a partial block took along the queued writes that directly follow it, just before it is sent. They must have its origin, so that its check of the connection
 covers them. They share its result and have no timeout, because a repetition on their own could take effect twice. The first version also merged overlapping writes. Two of them can
 replace a third together, which the simulator's check of acknowledged writes rejects, so only disjoint ones are merged.
 

@@ -6,50 +6,13 @@
 
 namespace fedpool::client {
 
-RangeLock::MergedWrites::~MergedWrites() {
-  if (!is_empty()) set_result(absl::AbortedError("a write of the same block was cancelled"));
-}
-
-void RangeLock::MergedWrites::take_successors(RangeLock& lock) {
-  uint64_t end_byte = lock.end_byte_;
-  for (auto next = std::next(lock.queue_.iterator_to(lock)); lock.has_successor_ && next != lock.queue_.end();) {
-    RangeLock& other = *next++;
-    if (!other.blocks_.overlaps(lock.blocks_)) continue;
-    if (&other.origin_ != &lock.origin_ || other.data_.empty() || !other.deferred_writes_.empty() ||
-        other.begin_byte_ < end_byte || other.blocks_.end > lock.blocks_.end) {
-      return;
-    }
-    FEDPOOL_COVER("client.write_merged");
-    end_byte = other.end_byte_;
-    other.leave_queue();
-    other.state_ = State::kMerged;
-    locks_.push_back(other);
-  }
-}
-
-void RangeLock::MergedWrites::copy_bytes(Buffer& data, uint64_t first_block) const {
-  for (const RangeLock& lock : locks_) {
-    std::ranges::copy(lock.data_,
-                      data.get_slice(lock.begin_byte_ - first_block * kBlockBytes, lock.data_.size()).data());
-  }
-}
-
-void RangeLock::MergedWrites::set_result(const Status& status) {
-  for (RangeLock& lock : locks_) {
-    lock.state_ = State::kCompleted;
-    lock.result_ = status;
-    lock.changed_.notify_all();
-  }
-  locks_.clear();
-}
-
 RangeLock::~RangeLock() {
   if (state_ == State::kQueued) leave_queue();
-  resume_deferred_writes(FEDPOOL_PLANTED_BUG("overwrite_by_failed_write") ? State::kCompleted : State::kUnlinked);
+  resume_deferred_writes(FEDPOOL_PLANTED_BUG("overwrite_by_failed_write") ? State::kOverwritten : State::kUnlinked);
 }
 
 Task<> RangeLock::wait_until(TimePoint deadline) {
-  while (state_ != State::kCompleted) {
+  while (state_ != State::kOverwritten) {
     if (state_ == State::kUnlinked) {
       FEDPOOL_COVER("client.deferred_write_requeued");
       enter_queue();
@@ -60,12 +23,11 @@ Task<> RangeLock::wait_until(TimePoint deadline) {
       if (covering == nullptr) co_return;
       leave_queue();
       state_ = State::kDeferred;
-      FEDPOOL_COVER("client.write_overwritten");
       covering->deferred_writes_.push_back(*this);
     }
-    if (!co_await changed_.wait_until(deadline)) break;
+    if (!co_await changed_.wait_until(deadline)) co_return;
   }
-  while (state_ == State::kMerged) co_await changed_.wait();
+  FEDPOOL_COVER("client.write_overwritten");
 }
 
 bool RangeLock::blocks_other_origin() const {

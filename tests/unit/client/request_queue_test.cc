@@ -209,8 +209,7 @@ TEST_F(RequestQueue, WritesOfOneBlockDoNotTimeOutWhileEarlierOnesComplete) {
   simulation.get_network().get_conditions().min_latency = simulation.get_network().get_conditions().max_latency = 10ms;
   const TimePoint start_time = simulation.get_time();
   EXPECT_OK(simulation.run_task(run_until_failure(gateway.process, kWriteCount, kWriteCount, [&](size_t index) {
-    // Each overlaps the previous one, so that none is merged.
-    return gateway.volume.write(index, Buffer::allocate_zeroed(2), gateway);
+    return gateway.volume.write(index, Buffer::allocate_zeroed(1), gateway);
   })));
   EXPECT_GT((simulation.get_time() - start_time) / 1s, 30);
 }
@@ -285,16 +284,6 @@ class SectorWrites : public RequestQueue {
   std::vector<Status> statuses;
 };
 
-TEST_F(SectorWrites, OfOneBlockShareOneVersion) {
-  Gateway& gateway = create_writer();
-  const Version version = get_stored_version();
-  start_sector_writes(gateway);
-  ASSERT_TRUE(wait_for_results());
-  EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
-  EXPECT_EQ(get_stored_version(), (Version{version.epoch, version.sequence + 1}));
-  expect_sectors(gateway);
-}
-
 TEST_F(SectorWrites, AreRepeatedTogetherInALaterEpoch) {
   Gateway& gateway = create_writer();
   servers[2].device.set_stalled(true);
@@ -308,25 +297,6 @@ TEST_F(SectorWrites, AreRepeatedTogetherInALaterEpoch) {
   EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
   EXPECT_GT(get_stored_version().epoch, epoch);
   expect_sectors(gateway);
-}
-
-TEST_F(SectorWrites, DoNotTakeEffectAgainAfterAnotherGatewaysWrite) {
-  Gateway& gateway = create_writer();
-  servers[2].device.set_stalled(true);
-  start_sector_writes(gateway);
-  simulation.advance_time(100ms);
-  gateway.process.pause();
-  servers[2].device.set_stalled(false);
-  Gateway& other = add_gateway();
-  ASSERT_OK(write_blocks(other, 1, 1));
-  ASSERT_OK(write_blocks(other, 0, 99));
-  simulation.get_network().reset_connections(gateway.process);
-  gateway.process.resume();
-  ASSERT_TRUE(wait_for_results());
-  EXPECT_THAT(statuses, testing::Each(statuses.front()));
-  const Result<Buffer> data = simulation.run_task(other.volume.read(0, kBlockBytes));
-  ASSERT_OK(data);
-  EXPECT_EQ(std::ranges::count(*data, 99), kBlockBytes);
 }
 
 TEST_F(SectorWrites, FailTogetherWithoutAWriteQuorum) {

@@ -104,6 +104,30 @@ class Volume {
   virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) = 0;
 };
 
+struct ChangeExtent {
+  uint64_t length = 0;
+  bool is_changed = false;
+};
+
+struct SnapshotName {
+  uint64_t snapshot_id = 0;
+  std::string name;
+};
+
+// A read-only volume whose contents never change. Its reads do not depose the writer of the live volume.
+// get_unique_id() is that of the live volume. Writes fail with kPermissionDenied. Once the snapshot is deleted or
+// expired, a request either returns its former contents or fails with kNotFound.
+class Snapshot : public Volume {
+ public:
+  [[nodiscard]] virtual uint64_t get_snapshot_id() const = 0;
+  // Returns the volume's READY snapshots that preceded this one when it was opened, oldest first.
+  [[nodiscard]] virtual const std::vector<SnapshotName>& list_earlier_snapshots() const = 0;
+  // Describes a nonempty prefix of the range. Adjacent extents differ in is_changed. A block that is not changed has
+  // the same contents in the earlier snapshot `base_snapshot_id`. Fails with kNotFound if that no longer exists.
+  virtual Task<Result<std::vector<ChangeExtent>>> get_changes(uint64_t base_snapshot_id, uint64_t offset,
+                                                              uint64_t length) = 0;
+};
+
 // The pre-shared key of a credential, and the layout in which it was found.
 struct CredentialKey {
   std::string key;
@@ -125,6 +149,10 @@ class VolumeCatalog {
   // As open_volume(), for a volume that another catalog has just opened with `size_bytes`. Waits for no election.
   virtual Task<Result<std::shared_ptr<Volume>>> reopen_volume(ExportName name, uint64_t /*size_bytes*/) {
     return open_volume(std::move(name));
+  }
+  // As open_volume(), for a READY snapshot of the volume `name`. Fails with kNotFound if there is none.
+  virtual Task<Result<std::shared_ptr<Snapshot>>> open_snapshot(ExportName /*name*/, std::string /*snapshot_name*/) {
+    co_return absl::NotFoundError("this catalog has no snapshots");
   }
   virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
   // Returns the export names without "POOL/". With `pool_id`, fails with kNotFound if the name belongs to another pool.

@@ -61,7 +61,7 @@ rpc::PeerIdentity make_gateway_identity(const Arguments& arguments) {
 
 // With the known servers, all that the threads share. Otherwise each is a gateway of its own to the cluster.
 struct PoolLimits {
-  client::BudgetRegistry budgets;
+  traffic::BudgetRegistry budgets;
   SharedRegistry<std::string, nbd::Usage> usage_by_pool;
   std::shared_ptr<nbd::Usage> gateway_usage = std::make_shared<nbd::Usage>();
 };

@@ -152,9 +152,10 @@ class ClusterCatalog final : public VolumeCatalog {
       known->second->grow_map(*std::move(map));
       co_return known->second;
     }
-    co_return volumes_[{name.pool_name, name.volume_name}] =
-        std::make_shared<StripedVolume>(lookup->pool, VolumeId{lookup->volume->volume_id()}, *std::move(map),
-                                        lookup->layout_revision, request_timeout_);
+    const auto volume = std::make_shared<StripedVolume>(lookup->pool, VolumeId{lookup->volume->volume_id()},
+                                                        *std::move(map), lookup->layout_revision, request_timeout_);
+    volume->get_traffic().apply_layout(*lookup->volume);
+    co_return volumes_[{name.pool_name, name.volume_name}] = volume;
   }
 
   // Whether a later volume of the same name is known. An answer without a manager can be older than an earlier one.

@@ -3,10 +3,10 @@
 #include <memory>
 
 #include "client/volume.h"
-#include "client/volume/pool_budget.h"
 #include "directory/directory_client.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
+#include "traffic/pool_budget.h"
 
 namespace fedpool::client {
 
@@ -14,7 +14,7 @@ namespace fedpool::client {
 inline constexpr Duration kDefaultRequestTimeout = 25s;
 
 struct CatalogOptions {
-  BudgetRegistry budgets;                             // The catalogs of one gateway get copies of the same registry.
+  traffic::BudgetRegistry budgets;                    // The catalogs of one gateway get copies of the same registry.
   Duration request_timeout = kDefaultRequestTimeout;  // A request fails if it has no quorum for this long.
   // An ExportName without a unique_id fails with kInvalidArgument, and volumes are listed as "VOLUME/ID". Off because
   // clients that follow the manual use POOL/VOLUME. Turn it on where volume names are reused, and clients reconnect by

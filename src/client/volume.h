@@ -13,14 +13,13 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "traffic/write_source.h"
 
 namespace fedpool::client {
 
 // The connection on which a write arrived.
-class RequestOrigin {
+class RequestOrigin : public traffic::WriteSource {
  public:
-  virtual ~RequestOrigin() = default;
-
   // Whether the tenant has disconnected by now, and so may have resent its writes elsewhere. Called after each fence.
   [[nodiscard]] virtual bool is_disconnected() const = 0;
   // Requires is_disconnected(). Returns once that answer is final: unread input may show that the tenant has only
@@ -37,8 +36,6 @@ class RequestOrigin {
                                              std::optional<Duration> /*timeout*/) const {
     co_return absl::OkStatus();
   }
-  // Returns the total time so far in which a call of wait_for_confirmation() was in progress.
-  [[nodiscard]] virtual Duration get_confirmation_wait() const { return {}; }
   // Whether a later connection of the tenant may have caused the fence `conflict_number` after it closed this one.
   [[nodiscard]] virtual bool is_superseded(uint64_t /*conflict_number*/) const { return false; }
 

@@ -3,7 +3,7 @@
 #include "client/ownership/fence_turn.h"
 #include "client/ownership/settlement.h"
 #include "client/ownership/takeover_timer.h"
-#include "client/scoped_increment.h"
+#include "runtime/scoped_increment.h"
 
 namespace fedpool::client {
 

@@ -8,9 +8,9 @@
 
 #include "client/transport/delay_prober.h"
 #include "client/transport/peer_channel.h"
-#include "client/volume/pool_budget.h"
 #include "replication/wire.h"
 #include "runtime/runtime.h"
+#include "traffic/pool_budget.h"
 
 namespace fedpool::client {
 
@@ -82,13 +82,13 @@ class FrameRouter : private rpc::FrameHandler {
 
 // What all pools of one gateway share.
 struct GatewayContext {
-  GatewayContext(Runtime& runtime, rpc::Endpoint& endpoint, BudgetRegistry budgets = {})
+  GatewayContext(Runtime& runtime, rpc::Endpoint& endpoint, traffic::BudgetRegistry budgets = {})
       : runtime(runtime), endpoint(endpoint), router(runtime, endpoint), budgets(std::move(budgets)) {}
 
   Runtime& runtime;
   rpc::Endpoint& endpoint;
   FrameRouter router;
-  BudgetRegistry budgets;
+  traffic::BudgetRegistry budgets;
   uint64_t gateway_id = runtime.get_random().draw_id<uint64_t>();
   uint64_t fence_count = 0;
   // By gateway_id: when this gateway last deposed another one that had not handed over in time.

@@ -17,7 +17,7 @@ Admission::Admission(VolumeRequest& request, uint32_t shard_index, double io_uni
       shard_index_(shard_index),
       timeout_(request.timeout),
       options_{.io_units = io_units} {
-  request.io_units += io_units;
+  request.pending.io_units += io_units;
 }
 
 std::optional<Task<>> Admission::advance_stage() {
@@ -41,7 +41,8 @@ std::optional<Task<>> Admission::run_stage() {
       [[fallthrough]];
     case Stage::kBudget:
       stage_ = Stage::kBulkWindow;
-      if (auto ticket = pool_.get_budget().try_admit_request(options_.io_units, is_write(), request_.payload_bytes)) {
+      if (auto ticket = request_.pending.budget.try_admit_request(options_.io_units, is_write(),
+                                                                  request_.pending.payload_bytes)) {
         ticket_.emplace(*std::move(ticket));
       } else {
         return wait_for_budget();
@@ -75,7 +76,8 @@ Task<> Admission::wait_for_write_quorum() {
 }
 
 Task<> Admission::wait_for_budget() {
-  ticket_.emplace(co_await pool_.get_budget().admit_request(options_.io_units, is_write(), request_.payload_bytes));
+  ticket_.emplace(
+      co_await request_.pending.budget.admit_request(options_.io_units, is_write(), request_.pending.payload_bytes));
 }
 
 Task<> Admission::wait_for_bulk_window() {
@@ -91,7 +93,7 @@ void Admission::choose_deadline() {
   const TimePoint now = get_time();
   std::optional<TimePoint>& pool_outage_time = pool_.get_write_outage_time();
   // Members may answer and store nothing. The time in the queues then counts toward the timeout.
-  if (const auto outage_time = is_write() ? session_->find_write_outage(request_.start_time) : std::nullopt) {
+  if (const auto outage_time = is_write() ? session_->find_write_outage(request_.pending.start_time) : std::nullopt) {
     pool_outage_time = pool_outage_time.value_or(*outage_time);
     timeout_ = std::min(timeout_, *outage_time + request_.timeout - now);
     if (session_->has_write_timed_out(now + timeout_)) {
@@ -106,16 +108,16 @@ void Admission::choose_deadline() {
   }
   // The other shards probably share the cause, but a healthy one must have time to answer.
   if (is_write() && pool_outage_time) {
-    const TimePoint deadline = std::max(*pool_outage_time, request_.start_time) + request_.timeout;
+    const TimePoint deadline = std::max(*pool_outage_time, request_.pending.start_time) + request_.timeout;
     timeout_ = std::min(timeout_, std::max(kMinWriteTimeout, deadline - now));
   }
   options_.deadline = now + timeout_;
   options_.is_above_budget = ticket_->is_above_budget;
-  options_.is_above_rate = pool_.get_budget().was_exceeded_since(request_.start_time);
+  options_.is_above_rate = !request_.pending.is_within_budget();
 }
 
 void Admission::release_queues() {
-  pool_.get_budget().refund_ticket(*std::move(ticket_));
+  request_.pending.budget.refund_ticket(*std::move(ticket_));
   ticket_.reset();
   permit_.reset();
 }

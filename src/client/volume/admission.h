@@ -9,25 +9,13 @@
 namespace fedpool::client {
 
 // One read, write or zeroing of a volume, from its arrival to its result.
-struct VolumeRequest : PoolSession::PendingRequest {
-  VolumeRequest(PoolSession& pool, ShardSessions& sessions, const RequestOrigin* writer, Duration timeout,
-                uint64_t payload_bytes, bool is_large)
-      : PendingRequest(pool, writer),
-        sessions(sessions),
-        timeout(timeout),
-        payload_bytes(payload_bytes),
-        is_large(is_large) {}
-
-  // Reports the request to the pool's manager.
-  void record_result(const Status& status) {
-    unlink();
-    pool.record_request(*this, status);
-  }
-
+struct VolumeRequest {
+  PoolSession& pool;
   ShardSessions& sessions;
-  Duration timeout;  // Of each piece, from its admission.
-  uint64_t payload_bytes;
-  bool is_large;  // Its pieces pass the BulkWindow.
+  const RequestOrigin* origin;  // Null for a read.
+  Duration timeout;             // Of each piece, from its admission.
+  bool is_large;                // Its pieces pass the BulkWindow.
+  traffic::PendingRequest pending;
 };
 
 // Takes one piece of a request through the queues of its pool, and holds its share of them until it is destroyed:
@@ -66,7 +54,7 @@ class Admission {
   ShardSession* session_ = nullptr;
   Status status_;
   RequestOptions options_;
-  std::optional<PoolBudget::Ticket> ticket_;
+  std::optional<traffic::VolumeBudget::Ticket> ticket_;
   std::unique_ptr<BulkWindow::Permit> permit_;
 };
 

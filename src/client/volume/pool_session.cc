@@ -6,7 +6,6 @@
 
 #include "base/log.h"
 #include "client/volume/late_servers.h"
-#include "pool/state/slo_history.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::client {
@@ -18,9 +17,6 @@ constexpr int kReportAttemptCount = 3;
 // In an overload, in round trips.
 constexpr int kRefreshRoundTripCount = 32;
 constexpr Duration kErrorLogInterval = 5s;
-constexpr Duration kPendingCheckInterval = pool::kSloWindow / 2;
-// A younger request probably completes, and is counted, in the same window.
-constexpr Duration kMinPendingAge = 1s;
 constexpr Duration kMapVerificationInterval = 50ms;
 
 }  // namespace
@@ -28,15 +24,14 @@ constexpr Duration kMapVerificationInterval = 50ms;
 PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, LayoutFetcher fetch_layout)
     : context_{gateway},
       fetch_layout_(std::move(fetch_layout)),
-      budget_(gateway.runtime, gateway.budgets.acquire_value(PoolId{layout.pool_id()})),
       layout_changed_(gateway.runtime),
-      reporter_(gateway.runtime, gateway.endpoint.get_round_trip(), std::bind_front(&PoolSession::send_report, this),
-                std::bind_front(&PoolSession::sample_pending_requests, this)) {
+      traffic_(gateway.runtime, gateway.endpoint.get_round_trip(), gateway.budgets, PoolId{layout.pool_id()},
+               std::bind_front(&PoolSession::send_report, this)) {
   for (BulkWindow* window : {&read_window_, &write_window_}) gateway.router.get_delay_prober().add_listener(*window);
   context_.request_layout = [this] {
     if (refresh_.is_empty()) refresh_.spawn(refresh_layout());
   };
-  context_.report_blocking_member = [this](GrantId grant_id) { reporter_.record_blocking_member(grant_id); };
+  context_.report_blocking_member = [this](GrantId grant_id) { get_reporter().record_blocking_member(grant_id); };
   for (const proto::ShardConfig& config : layout.shards()) {
     if (config.rebuild_revision() > layout.revision()) continue;
     context_.rebuild_revision = std::max(context_.rebuild_revision, config.rebuild_revision());
@@ -64,11 +59,10 @@ void PoolSession::apply_layout(proto::PoolLayout layout) {
   shard_revision_ = std::max(shard_revision_, layout.shard_revision());
   layout_changed_.notify_all();
   if (layout.revision() < layout_.revision()) return;
+  traffic_.apply_layout(layout);
   layout.clear_shards();
   layout.clear_volumes();
   layout_ = layout;  // A copy, because a cleared message keeps its memory.
-  budget_.set_target(layout_.target());
-  reporter_.set_target_p99(std::chrono::microseconds(layout_.target().p99_us()));
   for (BulkWindow* window : {&read_window_, &write_window_}) {
     window->set_target_latency(std::chrono::microseconds(layout_.target().p99_us()));
   }
@@ -93,57 +87,6 @@ Task<Result<ShardLocator*>> PoolSession::wait_for_locator(uint32_t shard_index, 
   if (const auto config = unused_configs_.extract(shard_index))
     locators_.try_emplace(shard_index, context_, config.mapped());
   co_return &locators_.at(shard_index);
-}
-
-void PoolSession::record_request(const PendingRequest& request, const Status& status) {
-  const bool is_write = request.origin != nullptr;
-  const TimePoint now = get_runtime().get_time();
-  reporter_.record_request({is_write, request.io_units, request.get_latency(),
-                            !budget_.was_exceeded_since(request.start_time),
-                            !status.ok() && !absl::IsNotFound(status)});
-  if (status.ok() || now < next_error_log_time_) return;
-  next_error_log_time_ = now + kErrorLogInterval;
-  log_warning("a {} in pool {} failed: {}", is_write ? "write" : "read", layout_.name(), get_message(status));
-}
-
-PoolSession::PendingRequest::PendingRequest(PoolSession& pool, const RequestOrigin* origin)
-    : pool(pool), origin(origin), start_time(pool.get_runtime().get_time()) {
-  pool.pending_requests_.push_back(*this);
-  if (!pool.pending_request_timer_.is_pending()) pool.pending_request_timer_.start_after(kPendingCheckInterval);
-}
-
-PoolSession::PendingRequest::~PendingRequest() {
-  if (is_linked()) pool.record_if_overdue(*this);
-}
-
-Duration PoolSession::PendingRequest::get_latency() const {
-  const Duration age = pool.get_runtime().get_time() - start_time;
-  if (origin == nullptr) return age;
-  return std::max(Duration(), age - (origin->get_confirmation_wait() - initial_confirmation_wait));
-}
-
-void PoolSession::record_if_overdue(const PendingRequest& request) {
-  if (request.get_latency() > layout_.target().p99_us() * 1us * request.io_units &&
-      !budget_.was_exceeded_since(request.start_time)) {
-    reporter_.record_overdue_request();
-  }
-}
-
-void PoolSession::check_pending_requests() {
-  for (const PendingRequest& request : pending_requests_) {
-    if (get_runtime().get_time() < request.start_time + kMinPendingAge) break;
-    record_if_overdue(request);
-    reporter_.resume_reports();
-  }
-  if (!pending_requests_.empty()) pending_request_timer_.start_after(kPendingCheckInterval);
-}
-
-bool PoolSession::sample_pending_requests(TrafficMeter& meter) {
-  for (const PendingRequest& request : pending_requests_) {
-    if (get_runtime().get_time() < request.start_time + kMinPendingAge) break;
-    if (request.get_latency() >= kMinPendingAge) meter.record_pending_request(request.io_units, request.get_latency());
-  }
-  return !pending_requests_.empty();
 }
 
 Task<> PoolSession::refresh_layout() {
@@ -213,7 +156,7 @@ void PoolSession::discard_unused_shards(const proto::PoolLayout& layout) {
 
 // A voter that is not the manager discards the report and names the manager. A relay is the last resort, because only
 // a direct link shows the manager whether a silent gateway is paused or dead.
-Task<TrafficReporter::Receipt> PoolSession::send_report(proto::ReportTrafficRequest report) {
+Task<traffic::TrafficReporter::Receipt> PoolSession::send_report(proto::ReportTrafficRequest report) {
   report.set_pool_id(layout_.pool_id());
   report.set_gateway_id(context_.gateway.gateway_id);
   const Duration p99 = std::chrono::microseconds(layout_.target().p99_us());
@@ -240,16 +183,13 @@ Task<TrafficReporter::Receipt> PoolSession::send_report(proto::ReportTrafficRequ
     }
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
-    if (manager_address_ == address) {
-      if (response->has_write_surcharge()) budget_.set_write_surcharge(response->write_surcharge());
-      co_return *response;
-    }
+    if (manager_address_ == address) co_return *response;
     if (!manager_address_.empty()) relay_address_ = address;
   }
   co_return co_await send_through_relay(std::move(report));
 }
 
-Task<TrafficReporter::Receipt> PoolSession::send_through_relay(proto::ReportTrafficRequest report) {
+Task<traffic::TrafficReporter::Receipt> PoolSession::send_through_relay(proto::ReportTrafficRequest report) {
   report.set_requests_relay(true);
   rpc::Endpoint& endpoint = context_.gateway.endpoint;
   // A member serves a gateway that reaches no voter.
@@ -259,9 +199,7 @@ Task<TrafficReporter::Receipt> PoolSession::send_through_relay(proto::ReportTraf
     const auto response = co_await endpoint.call(
         address, report, endpoint.get_round_trip().extend_delay(kReportTimeout, 2 * rpc::kTimeoutRoundTripCount));
     relay_address_ = response.ok() ? address : "";
-    if (!response.ok()) continue;
-    if (response->has_write_surcharge()) budget_.set_write_surcharge(response->write_surcharge());
-    co_return *response;
+    if (response.ok()) co_return *response;
   }
   co_return std::nullopt;
 }

@@ -6,8 +6,7 @@
 #include "client/transport/shard_locator.h"
 #include "client/volume.h"
 #include "client/volume/bulk_window.h"
-#include "client/volume/pool_budget.h"
-#include "client/volume/traffic_reporter.h"
+#include "traffic/pool_traffic.h"
 
 namespace fedpool::client {
 
@@ -28,22 +27,6 @@ class PoolSession {
  public:
   using LayoutFetcher = std::function<Task<Result<proto::PoolLayout>>(proto::LayoutSelection)>;
 
-  // A tenant request. If it exceeds the latency target without a result, it counts as late in each SLO window in which
-  // it waits, and when it is destroyed. unlink() ends that.
-  struct PendingRequest : ListHook {
-    explicit PendingRequest(PoolSession& pool, const RequestOrigin* origin = nullptr);
-    ~PendingRequest();
-
-    // Excludes the time for which the client's host has delayed the request.
-    [[nodiscard]] Duration get_latency() const;
-
-    PoolSession& pool;
-    const RequestOrigin* origin;  // Null for a read.
-    Duration initial_confirmation_wait = origin != nullptr ? origin->get_confirmation_wait() : Duration();
-    TimePoint start_time;
-    double io_units = 0;
-  };
-
   PoolSession(GatewayContext& gateway, proto::PoolLayout layout, LayoutFetcher fetch_layout);
 
   // Ignores the parts of `layout` that are older than the known ones.
@@ -58,28 +41,20 @@ class PoolSession {
   [[nodiscard]] Runtime& get_runtime() const { return context_.gateway.runtime; }
   // A layout from the members lacks the shards of which none was reachable.
   Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
-  PoolBudget& get_budget() { return budget_; }
+  traffic::PoolTraffic& get_traffic() { return traffic_; }
   // A shard stalled then, and no write of any volume has succeeded since its detection.
   std::optional<TimePoint>& get_write_outage_time() { return write_outage_time_; }
   BulkWindow& get_bulk_window(bool is_write) { return is_write ? write_window_ : read_window_; }
-  TrafficReporter& get_reporter() { return reporter_; }
-
-  void record_shard_units(uint32_t shard_index, double io_units) {
-    reporter_.record_shard_units(shard_index, io_units);
-  }
-  void record_request(const PendingRequest& request, const Status& status);
+  traffic::TrafficReporter& get_reporter() { return traffic_.get_reporter(); }
 
  private:
-  void record_if_overdue(const PendingRequest& request);
-  void check_pending_requests();
-  bool sample_pending_requests(TrafficMeter& meter);
   Task<> refresh_layout();
   Task<> verify_maps();
   // Returns whether it has discarded a locator.
   bool discard_recreated_shards(const proto::PoolLayout& layout);
   void discard_unused_shards(const proto::PoolLayout& layout);
-  Task<TrafficReporter::Receipt> send_report(proto::ReportTrafficRequest report);
-  Task<TrafficReporter::Receipt> send_through_relay(proto::ReportTrafficRequest report);
+  Task<traffic::TrafficReporter::Receipt> send_report(proto::ReportTrafficRequest report);
+  Task<traffic::TrafficReporter::Receipt> send_through_relay(proto::ReportTrafficRequest report);
   // Returns an empty address if no config is known.
   [[nodiscard]] Address draw_member_address() const;
 
@@ -92,13 +67,10 @@ class PoolSession {
   std::map<uint32_t, ShardLocator> locators_;
   std::vector<decltype(locators_)::node_type> discarded_locators_;  // A ShardSession may still refer to one.
   IntrusiveList<MapHolder> map_holders_;
-  PoolBudget budget_;
   std::optional<TimePoint> write_outage_time_;
   // Reads and writes load opposite directions of a link.
   BulkWindow read_window_{get_runtime()};
   BulkWindow write_window_{get_runtime()};
-  IntrusiveList<PendingRequest> pending_requests_;  // Oldest first.
-  Timer pending_request_timer_{get_runtime(), [this] { check_pending_requests(); }};
   Address manager_address_;
   Address relay_address_;               // The last server that has named the manager or relayed a report.
   Throttle late_server_search_{500ms};  // It visits every shard, and each attachment causes a report.
@@ -106,7 +78,7 @@ class PoolSession {
   TimePoint next_error_log_time_ = TimePoint::min();
   Condition layout_changed_;
   TaskScope refresh_;
-  TrafficReporter reporter_;
+  traffic::PoolTraffic traffic_;
 };
 
 }  // namespace fedpool::client

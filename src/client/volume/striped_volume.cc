@@ -6,8 +6,8 @@
 #include <numeric>
 
 #include "base/byte_queue.h"
-#include "client/scoped_increment.h"
 #include "runtime/parallel.h"
+#include "runtime/scoped_increment.h"
 
 namespace fedpool::client {
 namespace {
@@ -63,7 +63,12 @@ StripedVolume::Piece StripedVolume::get_piece(const PieceLayout& layout, size_t 
 }
 
 VolumeRequest StripedVolume::start_request(const RequestOrigin* writer, uint64_t payload_bytes) {
-  return {*pool_, sessions_, writer, request_timeout_, payload_bytes, payload_bytes > kMaxUnpacedBytes};
+  return {*pool_,
+          sessions_,
+          writer,
+          request_timeout_,
+          payload_bytes > kMaxUnpacedBytes,
+          {traffic_.get_tracker(), traffic_.get_budget(), writer, payload_bytes}};
 }
 
 template <typename Operation>
@@ -76,7 +81,7 @@ Task<Status> StripedVolume::read_piece(VolumeRequest& request, Piece piece, Buff
   Admission admission(request, shard_index, piece.io_units);
   while (std::optional<Task<>> wait = admission.advance_stage()) co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(admission.get_status());
-  pool_->record_shard_units(shard_index, count_io_units(blocks.size() * kBlockBytes));
+  pool_->get_reporter().record_shard_units(shard_index, count_io_units(blocks.size() * kBlockBytes));
   const Result<BlockContents> contents =
       co_await admission.get_session().read_blocks(blocks, QuorumRead::Mode::kData, admission.get_options());
   if (!contents.ok()) co_return contents.status();
@@ -90,7 +95,7 @@ Task<Status> StripedVolume::write_piece(VolumeRequest& request, uint32_t shard_i
   Admission admission(request, shard_index, io_units);
   while (std::optional<Task<>> wait = admission.advance_stage()) co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(admission.get_status());
-  pool_->record_shard_units(shard_index, count_io_units(write.data.size()));
+  pool_->get_reporter().record_shard_units(shard_index, count_io_units(write.data.size()));
   Status status =
       co_await admission.get_session().write_blocks(std::move(write), admission.get_options(), *request.origin);
   if (status.ok()) pool_->get_write_outage_time().reset();
@@ -106,6 +111,7 @@ Task<Result<Buffer>> StripedVolume::read(uint64_t offset, uint64_t length) {
 }
 
 Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t length) {
+  if (std::optional<Task<>> wait = traffic_.throttle_request(length)) co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
   const ScopedIncrement in_progress(request_count_);
   VolumeRequest request = start_request(nullptr, length);
@@ -113,7 +119,7 @@ Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t l
   BufferList buffers(layout.piece_count);
   const Status status = co_await run_pieces(
       layout.piece_count, [&](size_t index) { return read_piece(request, get_piece(layout, index), buffers[index]); });
-  request.record_result(status);
+  request.pending.record_result(status);
   FEDPOOL_CO_RETURN_IF_ERROR(status);
   co_return buffers;
 }
@@ -131,6 +137,7 @@ Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint 
 }
 
 Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOrigin& origin) {
+  if (std::optional<Task<>> wait = traffic_.throttle_request(data.size())) co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, data.size()));
   const ScopedIncrement in_progress(request_count_);
   if (const BlockRange blocks = get_covering_blocks(offset, data.size());
@@ -139,7 +146,7 @@ Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOri
   }
   VolumeRequest request = start_request(&origin, data.size());
   Status status = co_await write_pieces(request, offset, data);
-  request.record_result(status);
+  request.pending.record_result(status);
   co_return status;
 }
 
@@ -161,6 +168,7 @@ Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, TimePoint deadl
 }
 
 Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) {
+  if (std::optional<Task<>> wait = traffic_.throttle_request(0)) co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
   const ScopedIncrement in_progress(request_count_);
   // Zeroing unwritten blocks sends no write, but supersedes the waiting writes of a closed connection all the same.
@@ -185,7 +193,7 @@ Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const
     const Buffer zeros = Buffer::allocate_zeroed(part_length % kBlockBytes);
     Status status =
         co_await (zeros.empty() ? write_zero_blocks(request, ranges) : write_pieces(request, part_offset, zeros));
-    request.record_result(status);
+    request.pending.record_result(status);
     co_return status;
   });
 }
@@ -203,13 +211,13 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
   const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
   std::map<uint32_t, ExtentList> extents_by_shard;
   size_t zero_shard_count = 0;
-  std::optional<PoolSession::PendingRequest> pending;
+  std::optional<traffic::PendingRequest> pending;
   // Members answer from memory, so the budget is not charged. Their replies load the links and this thread.
   const auto probe_shard = [&](size_t index) -> Task<Status> {
     const uint64_t max_extent_count = std::min<uint64_t>(ranges[index].blocks.size(), replication::kMaxListedExtents);
     const auto permit = co_await acquire_read_permit(*pool_, sessions_.find_session(ranges[index].shard_index),
                                                      max_extent_count * sizeof(Extent));
-    if (!pending) pending.emplace(*pool_).io_units = ranges.size();
+    if (!pending) pending.emplace(traffic_.get_tracker(), traffic_.get_budget(), nullptr, 0).io_units = ranges.size();
     const RequestOptions options{pool_->get_runtime().get_time() + request_timeout_};
     const Result<ShardSession*> session = co_await sessions_.open_session(ranges[index].shard_index, options.deadline);
     if (!session.ok()) co_return session.status();
@@ -223,12 +231,12 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
   };
   const Status status =
       co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, probe_shard);
-  pending->unlink();
   if (!status.ok()) {
     pending->io_units = 0;
-    pool_->record_request(*pending, status);
+    pending->record_result(status);
     co_return status;
   }
+  pending->unlink();
 
   if (zero_shard_count == ranges.size()) co_return std::vector{AllocationExtent{length, true}};
   std::vector<AllocationExtent> allocation;

@@ -18,6 +18,7 @@ class StripedVolume final : public Volume, public MapHolder {
                 Duration request_timeout)
       : pool_(std::move(pool)),
         volume_id_(volume_id),
+        traffic_(pool_->get_traffic(), volume_id),
         map_(std::move(map)),
         layout_revision_(layout_revision),
         request_timeout_(request_timeout) {
@@ -27,6 +28,7 @@ class StripedVolume final : public Volume, public MapHolder {
   [[nodiscard]] bool is_later_than(const PoolSession& pool, VolumeId volume_id) const {
     return pool_.get() == &pool && volume_id_ > volume_id && !is_map_lost_;
   }
+  traffic::VolumeTraffic& get_traffic() { return traffic_; }
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);
   bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision, bool has_new_locators) override;
@@ -82,6 +84,7 @@ class StripedVolume final : public Volume, public MapHolder {
 
   std::shared_ptr<PoolSession> pool_;
   VolumeId volume_id_;
+  traffic::VolumeTraffic traffic_;
   VolumeMap map_;
   uint64_t layout_revision_;  // The map was valid in this revision.
   bool is_map_lost_ = false;

@@ -1,8 +1,8 @@
 #include "client/volume/unwritten_shard_finder.h"
 
 #include "base/test_hooks.h"
-#include "client/scoped_increment.h"
 #include "runtime/parallel.h"
+#include "runtime/scoped_increment.h"
 
 namespace fedpool::client {
 namespace {

@@ -3,9 +3,9 @@
 #include <functional>
 #include <limits>
 
-#include "client/scoped_increment.h"
 #include "runtime/mutex.h"
 #include "runtime/runtime.h"
+#include "runtime/scoped_increment.h"
 
 namespace fedpool::client {
 

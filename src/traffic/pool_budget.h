@@ -7,9 +7,9 @@
 #include "base/shared_registry.h"
 #include "base/task.h"
 #include "base/types.pb.h"
-#include "client/scoped_increment.h"
+#include "runtime/scoped_increment.h"
 
-namespace fedpool::client {
+namespace fedpool::traffic {
 
 // The tokens of one pool, which all threads of a gateway share.
 struct BudgetBalance {
@@ -86,4 +86,26 @@ class PoolBudget {
   Condition above_budget_finished_;
 };
 
-}  // namespace fedpool::client
+// One volume's access to the budget of its pool.
+class VolumeBudget {
+ public:
+  using Ticket = PoolBudget::Ticket;
+
+  VolumeBudget(PoolBudget& pool, VolumeId volume_id) : pool_(pool), volume_id_(volume_id) {}
+
+  [[nodiscard]] VolumeId get_volume_id() const { return volume_id_; }
+  Task<Ticket> admit_request(double io_units, bool is_write, uint64_t request_bytes) {
+    return pool_.admit_request(io_units, is_write, request_bytes);
+  }
+  std::optional<Ticket> try_admit_request(double io_units, bool is_write, uint64_t request_bytes) {
+    return pool_.try_admit_request(io_units, is_write, request_bytes);
+  }
+  void refund_ticket(Ticket ticket) { pool_.refund_ticket(std::move(ticket)); }
+  [[nodiscard]] bool was_exceeded_since(TimePoint time) const { return pool_.was_exceeded_since(time); }
+
+ private:
+  PoolBudget& pool_;
+  VolumeId volume_id_;
+};
+
+}  // namespace fedpool::traffic

@@ -6,12 +6,12 @@
 
 #include "base/ids.h"
 #include "base/task_scope.h"
-#include "client/volume/traffic_meter.h"
 #include "rpc/round_trip_estimator.h"
 #include "runtime/condition.h"
 #include "runtime/runtime.h"
+#include "traffic/traffic_meter.h"
 
-namespace fedpool::client {
+namespace fedpool::traffic {
 
 // Decides when a gateway reports to a pool's manager, and what: traffic, blocking members, attachments and its own
 // stalls.
@@ -83,4 +83,4 @@ class TrafficReporter {
   TaskScope tasks_;
 };
 
-}  // namespace fedpool::client
+}  // namespace fedpool::traffic

@@ -1,10 +1,10 @@
-#include "client/volume/pool_budget.h"
+#include "traffic/pool_budget.h"
 
 #include <gtest/gtest.h>
 
 #include "simulation/runtime/simulation.h"
 
-namespace fedpool::client {
+namespace fedpool::traffic {
 namespace {
 
 // 100 IOPS with three copies and 50% writes: 200 device units per second.
@@ -78,4 +78,4 @@ TEST_F(PoolBudgetTest, OverdueRequestReducesTheWindowAboveTheBudget) {
 }
 
 }  // namespace
-}  // namespace fedpool::client
+}  // namespace fedpool::traffic

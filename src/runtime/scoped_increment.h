@@ -4,7 +4,7 @@
 
 #include "runtime/condition.h"
 
-namespace fedpool::client {
+namespace fedpool {
 
 // Adds to a counter for its lifetime, and notifies `decreased`, if given, when it ends.
 class ScopedIncrement {
@@ -28,4 +28,4 @@ class ScopedIncrement {
   size_t amount_ = 0;
 };
 
-}  // namespace fedpool::client
+}  // namespace fedpool

@@ -1,10 +1,10 @@
-#include "client/volume/pool_budget.h"
+#include "traffic/pool_budget.h"
 
 #include <cmath>
 
 #include "shaper/write_cost.h"
 
-namespace fedpool::client {
+namespace fedpool::traffic {
 namespace {
 
 constexpr Duration kBurstTime = 1s;
@@ -112,4 +112,4 @@ PoolBudget::WaitingRequest::~WaitingRequest() {
   if (!queue.empty()) queue.front().became_first.notify_all();
 }
 
-}  // namespace fedpool::client
+}  // namespace fedpool::traffic

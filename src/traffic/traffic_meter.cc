@@ -1,4 +1,4 @@
-#include "client/volume/traffic_meter.h"
+#include "traffic/traffic_meter.h"
 
 #include <bit>
 #include <cmath>
@@ -7,7 +7,7 @@
 
 #include "pool/state/slo_history.h"
 
-namespace fedpool::client {
+namespace fedpool::traffic {
 
 void TrafficMeter::record_request(const RequestSample& sample, Duration target_p99) {
   if (sample.is_write) {
@@ -63,4 +63,4 @@ proto::ReportTrafficRequest TrafficMeter::take_report() {
   return std::exchange(counts_, {});
 }
 
-}  // namespace fedpool::client
+}  // namespace fedpool::traffic

@@ -1,10 +1,10 @@
-#include "client/volume/traffic_meter.h"
+#include "traffic/traffic_meter.h"
 
 #include <gtest/gtest.h>
 
 #include "pool/state/slo_history.h"
 
-namespace fedpool::client {
+namespace fedpool::traffic {
 namespace {
 
 TEST(TrafficMeter, P99IsPerIoUnitAndHistogramIsPerRequest) {
@@ -28,4 +28,4 @@ TEST(TrafficMeter, PendingRequestCountsOnlyInTheP99) {
 }
 
 }  // namespace
-}  // namespace fedpool::client
+}  // namespace fedpool::traffic

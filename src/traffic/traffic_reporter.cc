@@ -1,4 +1,4 @@
-#include "client/volume/traffic_reporter.h"
+#include "traffic/traffic_reporter.h"
 
 #include <cmath>
 #include <ranges>
@@ -6,7 +6,7 @@
 #include "pool/manager/gateway_table.h"
 #include "pool/manager/traffic_monitor.h"
 
-namespace fedpool::client {
+namespace fedpool::traffic {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
@@ -189,4 +189,4 @@ void TrafficReporter::add_undelivered_reports(std::deque<UndeliveredReport> repo
   }
 }
 
-}  // namespace fedpool::client
+}  // namespace fedpool::traffic

@@ -6,7 +6,7 @@
 #include "base/units.h"
 #include "pool/pool.pb.h"
 
-namespace fedpool::client {
+namespace fedpool::traffic {
 
 struct RequestSample {
   bool is_write = false;
@@ -41,4 +41,4 @@ class TrafficMeter {
   std::array<uint32_t, 26 * kBucketsPerOctave> latency_histogram_{};  // Per I/O unit, from 1 us to 67 s.
 };
 
-}  // namespace fedpool::client
+}  // namespace fedpool::traffic

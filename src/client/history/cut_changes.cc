@@ -1,0 +1,120 @@
+#include "client/history/cut_changes.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace fedpool::client {
+namespace {
+
+using replication::ControlBlock;
+using replication::Cut;
+using replication::CutState;
+
+// The writes of tenants are not preserved during a batch.
+constexpr uint64_t kMaxMergeDataBlocks = 256;
+constexpr size_t kMaxMergeEntryCount = 32;
+constexpr Duration kInformedPollInterval = 5ms;
+
+BlockRange get_slot(const ControlBlock& control, const Cut& cut) {
+  return replication::get_slot_blocks(control.get_slot_blocks(), cut.slot, {0, control.get_slot_blocks()});
+}
+
+// Moves the first entries at or after `position` from the slot of `hidden` to that of `predecessor`.
+Task<Status> merge_batch(History& history, Cut predecessor, Cut hidden, uint64_t& position) {
+  SlotWriter& writer = history.get_writer();
+  const uint64_t source_offset = get_slot(history.get_control(), hidden).begin;
+  const uint64_t target_offset = get_slot(history.get_control(), predecessor).begin;
+  const Result<Locations> entries =
+      co_await writer.list_entries({position, history.get_control().get_slot_blocks()}, source_offset);
+  if (!entries.ok()) co_return entries.status();
+  const auto first = std::ranges::find_if(*entries, [](const Location& entry) { return entry.kind != EntryKind::kHole; });
+  if (first == entries->end()) {
+    position = entries->back().blocks.end;
+    co_return absl::OkStatus();
+  }
+  BlockRange batch{first->blocks.begin, find_batch_end(*entries, kMaxMergeDataBlocks, kMaxMergeEntryCount)};
+  const Result<Locations> targets = co_await writer.list_entries(batch, target_offset);
+  if (!targets.ok()) co_return targets.status();
+  batch.end = targets->back().blocks.end;
+  Locations sources;
+  for (Location source : *entries) {
+    const BlockRange blocks = source.blocks;
+    for (const Location& target : *targets) {
+      source.blocks = blocks.intersect(target.blocks);
+      const bool is_needed = target.kind == EntryKind::kHole || FEDPOOL_PLANTED_BUG("snapshot.merge_overwrites_entry");
+      if (is_needed && source.kind != EntryKind::kHole && !source.blocks.empty()) sources.push_back(source);
+    }
+    if (blocks.end >= batch.end) break;
+  }
+  FEDPOOL_COVER("snapshot.entries_merged");
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await writer.copy_locations(sources, {target_offset}));
+  // A reader may have probed the predecessor before the copy. The new version of the control block makes it repeat that.
+  if (!FEDPOOL_PLANTED_BUG("snapshot.merge_without_control_write")) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await history.write_control(history.get_control()));
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await writer.write_blocks({batch.begin + source_offset, batch.end + source_offset}, EntryKind::kHole));
+  position = batch.end;
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+PendingCut::PendingCut(History& history)
+    : history_(history), turn_(history, /*is_exclusive=*/true), version_(history.get_ownership().get_next_version()) {}
+
+Task<Status> PendingCut::commit_cut(const SnapshotCatalog& catalog) {
+  Ownership& ownership = history_.get_ownership();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await turn_.wait());
+  // The writes from before the first snapshot are not queued.
+  const Version last_included{version_.epoch, version_.sequence - 1};
+  while (!ownership.has_ended() && ownership.get_state().commit_state.get_watermark() < last_included) {
+    co_await ownership.get_watermark_condition().wait();
+  }
+  if (FEDPOOL_PLANTED_BUG("snapshot.cut_at_control_write")) version_ = ownership.get_next_version();
+  ControlBlock control = history_.get_control();
+  FEDPOOL_CO_RETURN_IF_ERROR(control.add_cut(catalog.revision, version_, catalog.slot_blocks, catalog.snapshot_ids));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await prepare_slot(get_slot(control, control.get_cuts().back())));
+  // The control write must carry the watermark, so that no later seal makes a version below the cut void.
+  Ownership::Wakeup wakeup(ownership);
+  while (!ownership.has_ended() && ownership.get_uninformed_members().any()) {
+    co_await wakeup.wait_for(kInformedPollInterval);
+  }
+  co_return co_await history_.write_control(std::move(control));
+}
+
+// An unlisted slot has entries only if the control block was lost. A write also wakes the uninformed members.
+Task<Status> PendingCut::prepare_slot(BlockRange slot) {
+  if (FEDPOOL_PLANTED_BUG("snapshot.reuse_uncleared_slot")) co_return absl::OkStatus();
+  const Result<Locations> entries = co_await history_.get_writer().list_entries(slot, 0);
+  const bool is_empty = entries.ok() && entries->size() == 1 && find_hole_span(*entries) == slot;
+  if (is_empty && history_.get_ownership().get_uninformed_members().none()) co_return absl::OkStatus();
+  co_return co_await history_.get_writer().write_blocks(slot, EntryKind::kHole);
+}
+
+Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& catalog, MergePosition& position) {
+  History::Turn turn(history, /*is_exclusive=*/true);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await turn.wait());
+  ControlBlock control = history.get_control();
+  if (!control.apply_catalog(catalog.revision, catalog.snapshot_ids)) {
+    const std::span<const Cut> cuts = control.get_cuts();
+    const auto deleted = std::ranges::find_if(cuts, [](const Cut& cut) { return cut.state != CutState::kVisible; });
+    if (deleted == cuts.end()) co_return true;
+    if (position.snapshot_id != deleted->snapshot_id) position = {deleted->snapshot_id};
+    if (deleted->state == CutState::kHidden && position.block < control.get_slot_blocks()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await merge_batch(history, *std::prev(deleted), *deleted, position.block));
+      co_return false;
+    }
+    // For a merged slot, this joins the holes into one extent.
+    if (!FEDPOOL_PLANTED_BUG("snapshot.reuse_uncleared_slot")) {
+      FEDPOOL_CO_RETURN_IF_ERROR(
+          co_await history.get_writer().write_blocks(get_slot(control, *deleted), EntryKind::kHole));
+    }
+    control.remove_cut(deleted->snapshot_id);
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await history.write_control(std::move(control)));
+  co_return false;
+}
+
+}  // namespace fedpool::client

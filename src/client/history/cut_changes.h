@@ -1,0 +1,42 @@
+#pragma once
+
+// The changes of one shard's cuts. Each runs within one epoch, and fails with kCancelled if that ends.
+
+#include "client/history/history.h"
+
+namespace fedpool::client {
+
+// The snapshots of one volume, as a task knows them.
+struct SnapshotCatalog {
+  uint64_t revision = 0;
+  uint64_t slot_blocks = 0;
+  replication::ControlBlock::SnapshotIds snapshot_ids;  // PENDING and READY.
+};
+
+// A cut that is not committed yet. It contains exactly the writes that had started when it was constructed.
+class PendingCut {
+ public:
+  // `history` must outlive this object.
+  explicit PendingCut(History& history);
+
+  // Adds the cut for the snapshot catalog.revision. Also fails as ControlBlock::add_cut().
+  Task<Status> commit_cut(const SnapshotCatalog& catalog);
+
+ private:
+  Task<Status> prepare_slot(BlockRange slot);
+
+  History& history_;
+  History::Turn turn_;
+  Version version_;
+};
+
+// How far the entries of a hidden slot are merged. It stays valid in later epochs.
+struct MergePosition {
+  uint64_t snapshot_id = 0;
+  uint64_t block = 0;
+};
+
+// Does a short part of applying `catalog` and freeing the slots of deleted snapshots. Returns whether that is complete.
+Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& catalog, MergePosition& position);
+
+}  // namespace fedpool::client

@@ -1,0 +1,216 @@
+#include "client/history/history.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "client/ownership/settlement_plan.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::client {
+namespace {
+
+using replication::ControlBlock;
+using replication::kControlBlock;
+
+constexpr size_t kMaxConcurrentRanges = 64;
+constexpr uint64_t kMaxTrimDataBlocks = 4 * kMiB / kBlockBytes;
+constexpr size_t kMaxTrimExtentCount = 128;
+constexpr Duration kMinRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+bool is_hole(const Location& location) { return location.kind == EntryKind::kHole; }
+
+}  // namespace
+
+History::Turn::Turn(History& history, bool is_exclusive) : history_(history) {
+  history.queue_.push_back(*this);
+  if (is_exclusive) make_exclusive();
+}
+
+History::Turn::~Turn() {
+  unlink();
+  history_.exclusive_count_ -= is_exclusive_ ? 1 : 0;
+  history_.queue_advanced_.notify_all();
+  if (history_.queue_.empty()) history_.became_idle_.notify_all();
+}
+
+void History::Turn::make_exclusive() {
+  if (!std::exchange(is_exclusive_, true)) ++history_.exclusive_count_;
+}
+
+bool History::Turn::is_blocked() const {
+  if (history_.exclusive_count_ == 0) return false;
+  const auto is_decisive = [this](const Turn& turn) { return is_exclusive_ || turn.is_exclusive_ || &turn == this; };
+  return &*std::ranges::find_if(history_.queue_, is_decisive) != this;
+}
+
+Task<Status> History::Turn::wait() {
+  while (!history_.ownership_->has_ended() && is_blocked()) co_await history_.queue_advanced_.wait();
+  co_return history_.ownership_->has_ended() ? make_epoch_ended_error() : absl::OkStatus();
+}
+
+History::QueuedWrite::QueuedWrite(History& history, BlockRange blocks)
+    : ownership_(*history.ownership_), turn_(history, /*is_exclusive=*/false), blocks_(blocks) {
+  if (!FEDPOOL_PLANTED_BUG("snapshot.watermark_passes_queue")) ownership_.hold_watermark(hold_);
+}
+
+History::QueuedWrite::~QueuedWrite() {
+  if (hold_.is_linked() && !FEDPOOL_PLANTED_BUG("snapshot.handover_ignores_queue")) ownership_.end_epoch();
+}
+
+History::History(OwnershipPtr ownership, SettledReader read_settled, Condition& became_idle)
+    : ownership_(std::move(ownership)), became_idle_(became_idle), writer_(*ownership_, std::move(read_settled)) {
+  ownership_->reserve_tail_for_history();
+}
+
+void History::resume_history(ExtentList tail) { tasks_.spawn(run_tail_task(std::move(tail))); }
+
+bool History::is_busy() const {
+  if (FEDPOOL_PLANTED_BUG("snapshot.handover_ignores_queue")) return false;
+  return !queue_.empty() && !ownership_->has_ended() && ownership_->get_route().is_write_quorum_reachable();
+}
+
+void History::preserve_write(std::unique_ptr<QueuedWrite> write, std::optional<ExtentList> prior_extents) {
+  tasks_.spawn(run_write_task(std::move(write), std::move(prior_extents)));
+}
+
+SlotWriter::Target History::get_target() const {
+  const std::span<const replication::Cut> cuts = control_.list_write_cuts();
+  const Version cut = (FEDPOOL_PLANTED_BUG("snapshot.preserve_in_hidden_slot") ? cuts.back() : cuts.front()).version;
+  return {cuts.front().slot * control_.get_slot_blocks(), cut};
+}
+
+Task<> History::run_write_task(std::unique_ptr<QueuedWrite> write, std::optional<ExtentList> prior_extents) {
+  if (!(co_await write->turn_.wait()).ok()) co_return;
+  bool is_preserved = control_.list_write_cuts().empty();
+  if (!is_preserved && prior_extents && write->blocks_.end <= control_.get_slot_blocks()) {
+    // A version above the cut has itself replaced the block of the snapshot.
+    Locations sources{{write->blocks_}};
+    fill_from_live_blocks(sources, *prior_extents, get_target().cut);
+    std::erase_if(sources, is_hole);
+    is_preserved = sources.empty() || (co_await writer_.copy_locations(sources, get_target())).ok();
+  }
+  if (!is_preserved) {
+    FEDPOOL_COVER("snapshot.prior_versions_unknown");
+    write->turn_.make_exclusive();
+    if (!(co_await write->turn_.wait()).ok()) co_return;
+    if (!co_await repeat_until_success([&] { return preserve_range(write->blocks_); })) co_return;
+  }
+  ownership_->release_watermark(write->hold_);
+}
+
+Task<> History::run_tail_task(ExtentList tail) {
+  const Turn turn(*this, /*is_exclusive=*/true);
+  if (!co_await repeat_until_success([this] { return load_control(); })) co_return;
+  if (!co_await repeat_until_success([&] { return preserve_tail(tail); })) co_return;
+  ownership_->release_tail();
+}
+
+Task<bool> History::repeat_until_success(std::function<Task<Status>()> operation) {
+  Ownership::Wakeup wakeup(*ownership_);
+  for (int failure_count = 0; !ownership_->has_ended(); ++failure_count) {
+    const Status status = co_await operation();
+    if (status.ok()) co_return true;
+    if (ownership_->has_ended()) break;
+    log_debug("the history of epoch={:x} waits: {}", ownership_->get_epoch(), get_message(status));
+    co_await wakeup.wait_for(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count));
+  }
+  co_return false;
+}
+
+Task<Status> History::load_control() {
+  const Result<BlockContents> contents =
+      co_await writer_.get_reader()(kControlBlock, QuorumRead::Mode::kData, kMaxVersion);
+  Result<ControlBlock> control = contents.ok() ? ControlBlock() : Result<ControlBlock>(contents.status());
+  if (contents.ok() && !contents->data.empty()) control = ControlBlock::decode(contents->data);
+  if (control.ok()) control_ = *std::move(control);
+  if (!absl::IsDataLoss(control.status())) co_return control.status();
+  // No write is preserved from now on, so the cuts must not return with a copy that becomes readable again.
+  FEDPOOL_COVER("snapshot.control_block_lost");
+  log_warning("volume_id={} has lost its snapshots in shard {}: {}", to_number(ownership_->get_state().volume_id),
+              ownership_->get_route().get_config().shard_index(), get_message(control.status()));
+  co_return co_await write_control({});
+}
+
+Task<Status> History::write_control(ControlBlock control) {
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await writer_.write_blocks(kControlBlock, EntryKind::kData, Buffer::copy_from(control.encode())));
+  control_ = std::move(control);
+  co_return absl::OkStatus();
+}
+
+Task<Status> History::preserve_tail(const ExtentList& tail) {
+  const replication::CommitState& commit_state = ownership_->get_state().commit_state;
+  const bool may_lack_write_quorum = commit_state.get_incomplete_through() > commit_state.get_watermark() &&
+                                     !FEDPOOL_PLANTED_BUG("snapshot.trust_entry_on_majority");
+  const std::span<const replication::Cut> cuts = control_.list_write_cuts();
+  // Without a cut, a resize may have made the slots live.
+  const uint64_t live_end = control_.get_cuts().empty() ? kControlBlock.begin : control_.get_slot_blocks();
+  std::vector<BlockRange> slot_ranges;
+  std::vector<BlockRange> live_ranges;
+  for (const Extent& extent : tail) {
+    if (may_lack_write_quorum && extent.blocks.end > live_end) {
+      slot_ranges.push_back(extent.blocks.intersect({live_end, kAllBlocks.end}));
+    }
+    if (!cuts.empty() && extent.version >= cuts.front().version && extent.blocks.begin < live_end) {
+      live_ranges.push_back(extent.blocks);
+    }
+  }
+  slot_ranges = merge_overlapping_ranges(std::move(slot_ranges));
+  live_ranges = merge_overlapping_ranges(std::move(live_ranges));
+  Runtime& runtime = ownership_->get_runtime();
+  // What a settlement has stored on only a majority must get its last copies before anything is released.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(runtime, slot_ranges.size(), kMaxConcurrentRanges,
+                                                        [&](size_t index) { return writer_.rewrite_blocks(slot_ranges[index]); }));
+  co_return co_await run_until_failure(runtime, live_ranges.size(), kMaxConcurrentRanges,
+                                       [&](size_t index) { return preserve_range(live_ranges[index]); });
+}
+
+Task<Status> History::preserve_range(BlockRange blocks) {
+  const SlotWriter::Target target = get_target();
+  for (blocks.end = std::min(blocks.end, control_.get_slot_blocks()); !blocks.empty();) {
+    // The retained versions do not tell whether an entry exists: a dropped seal can expose a failed write.
+    Locations sources{{blocks}};
+    if (!FEDPOOL_PLANTED_BUG("snapshot.skip_slot_probe")) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(ownership_->get_runtime(), writer_.get_reader(),
+                                                          control_.get_slot_blocks(), control_.list_write_cuts(), sources));
+    }
+    if (const BlockRange holes = find_hole_span(sources); !holes.empty()) {
+      FEDPOOL_COVER("snapshot.missing_entry_found");
+      const Result<ExtentList> prior = co_await read_retained_extents(holes);
+      if (!prior.ok()) co_return prior.status();
+      fill_from_live_blocks(sources, *prior, target.cut);
+    }
+    blocks.begin = sources.back().blocks.end;
+    std::erase_if(sources, [](const Location& source) { return source.offset != 0; });
+    for (Location& source : sources) source.kind = is_hole(source) ? EntryKind::kUnreadable : source.kind;
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await writer_.copy_locations(sources, target));
+  }
+  co_return absl::OkStatus();
+}
+
+// A block whose version at the cut is lost gets kMaxVersion, like one that was released.
+Task<Result<ExtentList>> History::read_retained_extents(BlockRange blocks) {
+  const Version cut = FEDPOOL_PLANTED_BUG("snapshot.read_newest_version") ? kMaxVersion : get_target().cut;
+  for (;; blocks.end = blocks.begin + blocks.size() / 2) {
+    Result<BlockContents> contents = co_await writer_.get_reader()(blocks, QuorumRead::Mode::kVersionsOnly, cut);
+    if (contents.ok()) co_return std::move(contents->extents);
+    if (!absl::IsDataLoss(contents.status())) co_return contents.status();
+    if (blocks.size() == 1) co_return ExtentList{{blocks, kMaxVersion}};
+  }
+}
+
+Task<Result<BlockRange>> History::find_trim_prefix(BlockRange blocks) {
+  Turn turn(*this, /*is_exclusive=*/true);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await turn.wait());
+  if (control_.list_write_cuts().empty()) co_return blocks;
+  const Result<BlockContents> live = co_await writer_.get_reader()(blocks, QuorumRead::Mode::kAnyVersions, get_target().cut);
+  if (!live.ok()) co_return live.status();
+  Locations sources{{blocks}};
+  fill_from_live_blocks(sources, live->extents, get_target().cut);
+  co_return BlockRange{blocks.begin, find_batch_end(sources, kMaxTrimDataBlocks, kMaxTrimExtentCount)};
+}
+
+}  // namespace fedpool::client

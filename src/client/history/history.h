@@ -1,0 +1,94 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/task_scope.h"
+#include "client/history/slot_writer.h"
+
+namespace fedpool::client {
+
+// Preserves what the writes of one epoch replace, and orders that with the changes of the control block. It is the
+// only writer of the slots and the control block. See docs/internals/snapshots.md.
+// Invariant: the watermark passes no live write above the newest visible cut until each of its blocks has a committed
+// entry, in the slot of that cut or a later one. That includes the tail of the earlier epochs, and its rewrites.
+class History {
+ public:
+  // A position in the queue, which it leaves when it is destroyed. The history must outlive it.
+  class Turn : public ListHook {
+   public:
+    Turn(History& history, bool is_exclusive);
+    ~Turn();
+
+    // Returns once no exclusive turn precedes this one, or, if it is exclusive itself, none at all. Fails with
+    // kCancelled if the epoch ends.
+    Task<Status> wait();
+    void make_exclusive();
+
+   private:
+    [[nodiscard]] bool is_blocked() const;
+
+    History& history_;
+    bool is_exclusive_ = false;
+  };
+
+  // A tenant write that holds the watermark. Destroying it before it is preserved ends the epoch.
+  class QueuedWrite {
+   public:
+    // Must directly follow the Ownership::start_write() of `blocks`.
+    QueuedWrite(History& history, BlockRange blocks);
+    ~QueuedWrite();
+
+   private:
+    friend History;
+
+    Ownership& ownership_;
+    Turn turn_;
+    BlockRange blocks_;
+    UncommittedWrite hold_;
+  };
+
+  // For an object without a control block. `became_idle` must outlive the history.
+  History(OwnershipPtr ownership, SettledReader read_settled, Condition& became_idle);
+  // For any other, call this first. Reads the control block, preserves `tail`, and calls Ownership::release_tail().
+  void resume_history(ExtentList tail);
+
+  // Whether a tenant write must be queued.
+  [[nodiscard]] bool is_active() const { return !queue_.empty() || !control_.list_write_cuts().empty(); }
+  // Whether the queue is not empty, and can make progress.
+  [[nodiscard]] bool is_busy() const;
+  // Call once the write is committed. `prior_extents` are the versions that it has replaced, if they are known.
+  void preserve_write(std::unique_ptr<QueuedWrite> write, std::optional<ExtentList> prior_extents);
+  // Returns a nonempty prefix of `blocks` whose preservation takes little time, once the queued writes are preserved.
+  Task<Result<BlockRange>> find_trim_prefix(BlockRange blocks);
+
+  [[nodiscard]] Ownership& get_ownership() const { return *ownership_; }
+  // These three require an exclusive turn.
+  [[nodiscard]] const replication::ControlBlock& get_control() const { return control_; }
+  Task<Status> write_control(replication::ControlBlock control);
+  SlotWriter& get_writer() { return writer_; }
+
+ private:
+  Task<> run_tail_task(ExtentList tail);
+  Task<> run_write_task(std::unique_ptr<QueuedWrite> write, std::optional<ExtentList> prior_extents);
+  // Repeats `operation` until it succeeds or the epoch ends, and returns whether it has succeeded.
+  Task<bool> repeat_until_success(std::function<Task<Status>()> operation);
+  Task<Status> load_control();
+  Task<Status> preserve_tail(const ExtentList& tail);
+  // Requires that every earlier write of `blocks` is preserved, or is part of the same tail.
+  Task<Status> preserve_range(BlockRange blocks);
+  // Returns the versions below the newest visible cut, for a nonempty prefix of `blocks`.
+  Task<Result<ExtentList>> read_retained_extents(BlockRange blocks);
+  [[nodiscard]] SlotWriter::Target get_target() const;
+
+  OwnershipPtr ownership_;
+  Condition& became_idle_;
+  SlotWriter writer_;
+  replication::ControlBlock control_;
+  IntrusiveList<Turn> queue_;
+  size_t exclusive_count_ = 0;
+  Ownership::Wakeup queue_advanced_{*ownership_};
+  TaskScope tasks_;
+};
+
+}  // namespace fedpool::client

@@ -1,0 +1,119 @@
+#include "client/history/slot_writer.h"
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "client/quorum/quorum_write.h"
+#include "replication/shaped_store.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::client {
+namespace {
+
+constexpr size_t kMaxConcurrentRuns = 16;
+constexpr Duration kQuorumPollInterval = 50ms;
+
+}  // namespace
+
+SlotWriter::SlotWriter(Ownership& ownership, SettledReader read_settled)
+    : ownership_(ownership),
+      read_blocks_([this, read_settled = std::move(read_settled)](BlockRange blocks, QuorumRead::Mode mode,
+                                                                  Version first_skipped) -> Task<Result<BlockContents>> {
+        RequestOptions options = make_options();
+        options.first_skipped = first_skipped;
+        co_return co_await read_settled(ownership_, blocks, mode, options);
+      }) {}
+
+RequestOptions SlotWriter::make_options() const {
+  return {.deadline = ownership_.get_runtime().get_time() + kProgressTimeout};
+}
+
+Task<Result<Locations>> SlotWriter::list_entries(BlockRange blocks, uint64_t offset) {
+  const Result<BlockContents> contents =
+      co_await read_blocks_({blocks.begin + offset, blocks.end + offset}, QuorumRead::Mode::kVersionsOnly, kMaxVersion);
+  if (!contents.ok()) co_return contents.status();
+  Locations entries{{blocks}};
+  fill_from_slot(entries, contents->extents, offset);
+  co_return entries;
+}
+
+// A write that cannot commit would end the epoch, and each settlement takes undo space.
+Task<Status> SlotWriter::wait_for_write_quorum() {
+  Ownership::Wakeup wakeup(ownership_);
+  while (!ownership_.has_ended() && !ownership_.get_route().is_write_quorum_reachable()) {
+    ownership_.get_state().locator.handle_stalled_write();
+    co_await wakeup.wait_for(kQuorumPollInterval);
+  }
+  co_return ownership_.has_ended() ? make_epoch_ended_error() : absl::OkStatus();
+}
+
+Task<Status> SlotWriter::write_blocks(BlockRange addresses, EntryKind kind, Buffer data) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum());
+  if (kind == EntryKind::kUnreadable) {
+    FEDPOOL_COVER("snapshot.unreadable_entry");
+    log_warning("a snapshot of volume_id={} has lost block_count={} at address={} of shard {}",
+                to_number(ownership_.get_state().volume_id), addresses.size(), addresses.begin,
+                ownership_.get_route().get_config().shard_index());
+  }
+  if (kind == EntryKind::kZeros && FEDPOOL_PLANTED_BUG("snapshot.preserve_zeros_as_hole")) kind = EntryKind::kHole;
+  ownership_.skip_to_kind(kind);
+  QuorumWrite write(ownership_, addresses, std::move(data), make_options(), QuorumWrite::Purpose::kHistory);
+  co_return co_await write.replicate(QuorumWrite::Goal::kWriteQuorum);
+}
+
+Task<Status> SlotWriter::copy_locations(const Locations& sources, Target target) {
+  const std::vector<std::span<const Location>> runs = divide_into_runs(sources);
+  co_return co_await run_until_failure(ownership_.get_runtime(), runs.size(), kMaxConcurrentRuns, [&](size_t index) {
+    const Location run = join_run(runs[index]);
+    if (run.kind == EntryKind::kData) return copy_data(run, target);
+    return write_blocks({run.blocks.begin + target.offset, run.blocks.end + target.offset}, run.kind);
+  });
+}
+
+Task<Status> SlotWriter::rewrite_blocks(BlockRange addresses) {
+  // Only a read of its data shows that a deferred version is lost.
+  if (addresses.size() <= store::kMaxTransferBlocks) co_return co_await copy_data({addresses}, {});
+  while (!addresses.empty()) {
+    const Result<Locations> entries = co_await list_entries(addresses, 0);
+    if (!entries.ok()) co_return entries.status();
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_locations(*entries, {}));
+    addresses.begin = entries->back().blocks.end;
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> SlotWriter::copy_data(Location source, Target target) {
+  FEDPOOL_COVER("snapshot.data_copied");
+  const Result<BlockContents> contents = co_await read_blocks_(source.get_addresses(), QuorumRead::Mode::kData, target.cut);
+  if (contents.ok()) co_return co_await write_contents(*contents, source.offset, target);
+  if (!absl::IsDataLoss(contents.status())) co_return contents.status();
+  const auto [begin, end] = source.blocks;
+  if (source.blocks.size() == 1) {
+    co_return co_await write_blocks({begin + target.offset, end + target.offset}, EntryKind::kUnreadable);
+  }
+  for (const BlockRange half : {BlockRange{begin, (begin + end) / 2}, {(begin + end) / 2, end}}) {
+    source.blocks = half;
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(source, target));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> SlotWriter::write_contents(const BlockContents& contents, uint64_t source_offset, Target target) {
+  const BlockRange addresses = contents.get_blocks();
+  Locations sources{{{addresses.begin - source_offset, addresses.end - source_offset}}};
+  if (target.cut == kMaxVersion) {
+    fill_from_slot(sources, contents.extents, source_offset);
+  } else {
+    fill_from_live_blocks(sources, contents.extents, target.cut);
+    if (!find_hole_span(sources).empty()) co_return absl::UnavailableError("a retained version was released");
+  }
+  for (const std::span<const Location> locations : divide_into_runs(sources)) {
+    const Location run = join_run(locations);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_blocks(
+        {run.blocks.begin + target.offset, run.blocks.end + target.offset}, run.kind,
+        run.kind == EntryKind::kData ? replication::slice_blocks(contents.data, addresses.begin, run.get_addresses())
+                                     : Buffer()));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "client/history/slot_search.h"
+
+namespace fedpool::client {
+
+// Reads within one epoch, and returns only settled versions unless options.first_skipped is set.
+using SettledReader =
+    std::function<Task<Result<BlockContents>>(Ownership&, BlockRange, QuorumRead::Mode, const RequestOptions&)>;
+
+// The I/O of one epoch on the slots and the control block. Each write needs a write quorum, and waits for one. Every
+// operation fails with kCancelled once the epoch has ended, and is never repeated in another.
+class SlotWriter {
+ public:
+  struct Target {
+    uint64_t offset = 0;  // From the live index to the address.
+    // Unless it is kMaxVersion, the sources are the retained live versions below it.
+    Version cut = kMaxVersion;
+  };
+
+  // `ownership` must outlive this object.
+  SlotWriter(Ownership& ownership, SettledReader read_settled);
+
+  [[nodiscard]] const BlockReader& get_reader() const { return read_blocks_; }
+  // Returns the entries of a nonempty prefix of `blocks`, which are relative to `offset`.
+  Task<Result<Locations>> list_entries(BlockRange blocks, uint64_t offset);
+
+  // `data` is empty unless `kind` is kData.
+  Task<Status> write_blocks(BlockRange addresses, EntryKind kind, Buffer data = {});
+  // Writes the contents of `sources`, holes included. A block without an intact copy becomes an unreadable entry.
+  Task<Status> copy_locations(const Locations& sources, Target target);
+  // Stores the present contents of `addresses` again, outside the live range.
+  Task<Status> rewrite_blocks(BlockRange addresses);
+
+ private:
+  Task<Status> copy_data(Location source, Target target);
+  Task<Status> write_contents(const BlockContents& contents, uint64_t source_offset, Target target);
+  Task<Status> wait_for_write_quorum();
+  [[nodiscard]] RequestOptions make_options() const;
+
+  Ownership& ownership_;
+  BlockReader read_blocks_;
+};
+
+}  // namespace fedpool::client

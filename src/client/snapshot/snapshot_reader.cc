@@ -1,0 +1,200 @@
+#include "client/snapshot/snapshot_reader.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/test_hooks.h"
+#include "client/snapshot/unowned_read.h"
+#include "replication/shaped_store.h"
+#include "runtime/parallel.h"
+
+namespace fedpool::client {
+namespace {
+
+using Mode = QuorumRead::Mode;
+using replication::kControlBlock;
+
+constexpr Duration kAgreementTimeout = 1s;
+constexpr Duration kMinRetryDelay = 100us;
+constexpr Duration kMaxRetryDelay = 100ms;
+constexpr size_t kMaxConcurrentRuns = 16;
+
+Status make_disagreement_error() { return absl::UnavailableError("the members do not agree on a block of a snapshot"); }
+
+Status check_agreement(const Locations& locations) {
+  return std::ranges::count(locations, kMaxVersion, &Location::version) == 0 ? Status() : make_disagreement_error();
+}
+
+}  // namespace
+
+SnapshotReader::SnapshotReader(ShardSession& session, KnownControlPtr& cache, uint64_t snapshot_id, TimePoint deadline)
+    : session_(session),
+      cache_(cache),
+      snapshot_id_(snapshot_id),
+      deadline_(deadline),
+      read_blocks_([this](BlockRange blocks, Mode mode, Version first_skipped) {
+        const RequestOptions options{
+            .deadline = deadline_, .is_above_budget = true, .is_above_rate = true, .first_skipped = first_skipped};
+        return is_owner_ ? session_.read_blocks(blocks, mode, options)
+                         : read_unowned(session_.get_locator(), session_.get_volume_id(), blocks, mode, options);
+      }) {}
+
+Task<Result<Buffer>> SnapshotReader::read_blocks(BlockRange blocks) {
+  return run_attempts<Buffer>([this, blocks] { return try_read_blocks(blocks); });
+}
+
+Task<Result<Locations>> SnapshotReader::locate_blocks(BlockRange blocks) {
+  return run_attempts<Locations>([this, blocks] { return try_locate_blocks(blocks); });
+}
+
+Task<Result<Locations>> SnapshotReader::list_changes(uint64_t base_snapshot_id, BlockRange blocks) {
+  return run_attempts<Locations>([=, this] { return try_list_changes(base_snapshot_id, blocks); });
+}
+
+template <typename Value>
+Task<Result<Value>> SnapshotReader::run_attempts(std::function<Task<Result<Value>>()> attempt) {
+  TimePoint takeover_time = runtime_.get_time() + kAgreementTimeout;
+  for (int failure_count = 0;; ++failure_count) {
+    Result<Value> result = co_await attempt();
+    if (!absl::IsUnavailable(result.status()) && !absl::IsAborted(result.status())) co_return result;
+    const TimePoint now = runtime_.get_time();
+    if (now >= deadline_) co_return absl::DeadlineExceededError(result.status().message());
+    if (absl::IsAborted(result.status())) {
+      takeover_time = now + kAgreementTimeout;
+    } else if (!is_owner_ && (now >= takeover_time || session_.has_open_epoch())) {
+      FEDPOOL_COVER("snapshot.read_as_owner");
+      is_owner_ = true;
+      continue;
+    }
+    co_await sleep_for(runtime_,
+                       runtime_.get_random().add_jitter(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count)));
+  }
+}
+
+Task<Result<Version>> SnapshotReader::probe_control() {
+  const Result<BlockContents> contents = co_await read_blocks_(kControlBlock, Mode::kVersionsOnly, kMaxVersion);
+  if (!contents.ok()) co_return contents.status();
+  if (contents->extents.front().version == kMaxVersion) co_return make_disagreement_error();
+  co_return contents->extents.front().version;
+}
+
+Task<Status> SnapshotReader::load_control(uint64_t base_snapshot_id) {
+  const auto has_cuts = [&] {
+    return !list_cuts().empty() && control_->block.list_read_cuts(base_snapshot_id).size() >= list_cuts().size();
+  };
+  control_ = cache_;
+  if (control_ && has_cuts()) co_return absl::OkStatus();
+  const Result<Version> version = co_await probe_control();
+  if (!version.ok()) co_return version.status();
+  const Result<BlockContents> contents = co_await read_blocks_(kControlBlock, Mode::kData, kMaxVersion);
+  if (!contents.ok()) co_return contents.status();
+  if (replication::find_extent(contents->extents, kControlBlock.begin).version != *version) {
+    co_return make_disagreement_error();
+  }
+  Result<replication::ControlBlock> block = replication::ControlBlock();
+  if (!contents->data.empty()) block = replication::ControlBlock::decode(contents->data);
+  if (!block.ok()) co_return block.status();
+  cache_ = control_ = std::make_shared<KnownControl>(KnownControl{*version, *std::move(block)});
+  if (has_cuts()) co_return absl::OkStatus();
+  co_return absl::NotFoundError(fmt::format("shard {} has no snapshot with snapshot_id={}",
+                                            session_.get_locator().get_route()->get_config().shard_index(),
+                                            list_cuts().empty() ? snapshot_id_ : base_snapshot_id));
+}
+
+Task<Status> SnapshotReader::validate_control() {
+  if (FEDPOOL_PLANTED_BUG("snapshot.read_without_validation")) co_return absl::OkStatus();
+  const Result<Version> version = co_await probe_control();
+  if (!version.ok() || *version == control_->version) co_return version.status();
+  FEDPOOL_COVER("snapshot.control_changed_during_read");
+  if (cache_ == control_) cache_ = nullptr;
+  co_return absl::AbortedError("the snapshots of a shard keep changing");
+}
+
+Task<Result<Locations>> SnapshotReader::try_locate_blocks(BlockRange blocks) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await load_control(snapshot_id_));
+  const Version cut = list_cuts().front().version;
+  const uint64_t slot_blocks = control_->block.get_slot_blocks();
+  if (blocks.end > slot_blocks) co_return absl::DataLossError(fmt::format("block {} is in no slot", blocks.end - 1));
+  const Result<BlockContents> live = co_await read_blocks_(blocks, Mode::kVersionsOnly, kMaxVersion);
+  if (!live.ok()) co_return live.status();
+  Locations locations{{blocks}};
+  fill_from_live_blocks(locations, live->extents, cut);
+  if (find_hole_span(locations).empty()) co_return locations;
+
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(runtime_, read_blocks_, slot_blocks, list_cuts(), locations));
+  if (const BlockRange holes = find_hole_span(locations); !holes.empty()) {
+    FEDPOOL_COVER("snapshot.retained_version_read");
+    const bool reads_live_block = FEDPOOL_PLANTED_BUG("snapshot.read_live_without_entry");
+    const Result<BlockContents> retained =
+        co_await read_blocks_(holes, Mode::kVersionsOnly, reads_live_block ? kMaxVersion : cut);
+    if (!retained.ok()) co_return retained.status();
+    // Those versions are valid only if the block has no entry afterwards.
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(runtime_, read_blocks_, slot_blocks, list_cuts(), locations));
+    fill_from_live_blocks(locations, retained->extents, reads_live_block ? kMaxVersion : cut);
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await validate_control());
+  FEDPOOL_CO_RETURN_IF_ERROR(check_agreement(locations));
+  if (find_hole_span(locations).empty()) co_return locations;
+  if (!is_owner_) co_return make_disagreement_error();
+  co_return absl::DataLossError(fmt::format("block {} of snapshot_id={} was overwritten, and has no entry",
+                                            find_hole_span(locations).begin, snapshot_id_));
+}
+
+Task<Result<Buffer>> SnapshotReader::try_read_blocks(BlockRange blocks) {
+  const Result<Locations> locations = co_await try_locate_blocks(blocks);
+  if (!locations.ok()) co_return locations.status();
+  std::vector<std::span<const Location>> runs = divide_into_runs(*locations);
+  std::erase_if(runs, [](std::span<const Location> run) { return run.front().kind == EntryKind::kZeros; });
+  Buffer data;
+  if (runs.size() > 1 || (runs.size() == 1 && join_run(runs.front()).blocks != blocks)) {
+    data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(
+      runtime_, runs.size(), kMaxConcurrentRuns, [&](size_t index) { return read_run(runs[index], blocks.begin, data); }));
+  co_return data;
+}
+
+// An empty `output` is replaced. One address and version always have the same contents, so one member suffices.
+Task<Status> SnapshotReader::read_run(std::span<const Location> run, uint64_t first_block, Buffer& output) {
+  const Location whole = join_run(run);
+  if (whole.kind != EntryKind::kData) {
+    co_return absl::DataLossError(
+        fmt::format("block {} of snapshot_id={} had no intact copy", whole.blocks.begin, snapshot_id_));
+  }
+  Result<BlockContents> contents = co_await read_blocks_(whole.get_addresses(), Mode::kData,
+                                                         whole.offset == 0 ? list_cuts().front().version : kMaxVersion);
+  if (!contents.ok()) co_return contents.status();
+  for (const Location& location : run) {
+    for (BlockRange rest = location.get_addresses(); !rest.empty();) {
+      const Extent extent = replication::find_extent(contents->extents, rest.begin);
+      if (extent.version != location.version && !FEDPOOL_PLANTED_BUG("snapshot.read_without_version_check")) {
+        co_return make_disagreement_error();
+      }
+      rest.begin = extent.blocks.end;
+    }
+  }
+  if (output.empty()) {
+    output = std::move(contents->data);
+  } else {
+    replication::copy_blocks(contents->data, output, whole.blocks.begin - first_block);
+  }
+  co_return absl::OkStatus();
+}
+
+// Every write below a cut has its entry before the cut is committed, so the earlier slots are complete.
+Task<Result<Locations>> SnapshotReader::try_list_changes(uint64_t base_snapshot_id, BlockRange blocks) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await load_control(base_snapshot_id));
+  const uint64_t slot_blocks = control_->block.get_slot_blocks();
+  if (blocks.end > slot_blocks) co_return absl::DataLossError(fmt::format("block {} is in no slot", blocks.end - 1));
+  std::span<const replication::Cut> cuts = control_->block.list_read_cuts(base_snapshot_id);
+  cuts = cuts.first(cuts.size() - list_cuts().size());
+  Locations changes{{blocks}};
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(runtime_, read_blocks_, slot_blocks, cuts, changes));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await validate_control());
+  FEDPOOL_CO_RETURN_IF_ERROR(check_agreement(changes));
+  co_return changes;
+}
+
+}  // namespace fedpool::client

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/snapshot/snapshot_reader.h"
+#include "client/volume/striped_volume.h"
+
+namespace fedpool::client {
+
+// Splits the requests to a snapshot over the shards of its volume. They yield to those of tenants, and are not charged
+// to the pool's budget.
+class StripedSnapshot final : public Snapshot {
+ public:
+  // `layout` must have a READY snapshot with `snapshot_id`.
+  StripedSnapshot(std::shared_ptr<StripedVolume> volume, const proto::VolumeLayout& layout, uint64_t snapshot_id);
+
+  [[nodiscard]] std::string get_unique_id() const override { return volume_->get_unique_id(); }
+  void add_connection() override { pool_.get_reporter().add_connection(volume_->get_volume_id()); }
+  void remove_connection() override { pool_.get_reporter().remove_connection(volume_->get_volume_id()); }
+  Task<> wait_for_attachment_report() override { return volume_->wait_for_attachment_report(); }
+  [[nodiscard]] uint64_t get_size_bytes() const override { return sizes_.at(snapshot_id_); }
+  [[nodiscard]] uint64_t get_snapshot_id() const override { return snapshot_id_; }
+  [[nodiscard]] const std::vector<SnapshotName>& list_earlier_snapshots() const override { return earlier_snapshots_; }
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
+  Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;
+  Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) override;
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override;
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
+  Task<Result<std::vector<ChangeExtent>>> get_changes(uint64_t base_snapshot_id, uint64_t offset,
+                                                      uint64_t length) override;
+
+ private:
+  using LocationLister = std::function<Task<Result<Locations>>(SnapshotReader&, BlockRange)>;
+
+  [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
+  // Calls `operation` with a reader for one shard, once the window admits `reply_bytes`.
+  template <typename Value>
+  Task<Result<Value>> run_reader(uint32_t shard_index, uint64_t reply_bytes,
+                                 std::function<Task<Result<Value>>(SnapshotReader&)> operation);
+  // Returns extents whose is_zero tells whether the location is of `kind`.
+  Task<Result<std::vector<AllocationExtent>>> describe_range(uint64_t offset, uint64_t length, EntryKind kind,
+                                                             LocationLister list_locations);
+
+  std::shared_ptr<StripedVolume> volume_;
+  PoolSession& pool_ = volume_->get_pool();
+  uint64_t snapshot_id_;
+  std::vector<SnapshotName> earlier_snapshots_;
+  std::map<uint64_t, uint64_t> sizes_;            // In bytes, by snapshot_id. Of this snapshot and the earlier ones.
+  std::map<uint32_t, KnownControlPtr> controls_;  // By shard index.
+};
+
+}  // namespace fedpool::client

@@ -85,6 +85,7 @@ class ModelStore final : public Store {
   // Only the production replica host calls the remaining methods.
   [[nodiscard]] store::GrantUsage get_usage(GrantId) const override { std::abort(); }
   Task<Status> write_blocks(BlockWrite) override { std::abort(); }
+  void expedite_writes() override { std::abort(); }
   Task<Result<BlockData>> read_blocks(ObjectId, BlockRange) override { std::abort(); }
   Task<Result<ExtentList>> read_extents(ObjectId, BlockRange, VersionRange, size_t) override { std::abort(); }
   Task<Result<uint64_t>> read_digest(ObjectId, BlockRange) override { std::abort(); }

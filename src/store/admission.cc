@@ -68,7 +68,7 @@ Result<Growth> admit_index_growth(Growth growth, bool removes_extents, const Sto
 
 Result<Growth> admit_write(const WriteRecord& write, const StoreState& state, const Growth& pending,
                            const Geometry& geometry) {
-  const uint64_t used_blocks = state.index.get_data_block_count() + pending.data_blocks;
+  const uint64_t used_blocks = state.index.get_data_block_count() + pending.data_blocks + pending.linked_blocks;
   const uint64_t new_blocks = write.has_data() ? count_new_blocks(write) : 0;
   if (new_blocks > 0 && used_blocks + new_blocks > geometry.capacity_blocks) {
     return absl::ResourceExhaustedError(
@@ -91,8 +91,11 @@ Result<Growth> admit_write(const WriteRecord& write, const StoreState& state, co
       write.blocks.size() <= kMaxTransferBlocks ? write.blocks.size() + 1 : write.previous.size() + 2;
   const bool may_have_undo_log = state.index.get_undo_bytes() > 0 || pending.index_bytes > 0;
   const uint64_t undo_bytes = bound_undo_bytes(write, may_have_undo_log);
-  const Growth growth{.data_blocks = write.checksums.size(),
-                      .index_bytes = bound_index_bytes(extent_count, write.checksums.size()) + undo_bytes};
+  const uint64_t linked_blocks = write.is_link ? write.checksums.size() : 0;
+  const Growth growth{.data_blocks = write.checksums.size() - linked_blocks,
+                      .linked_blocks = linked_blocks,
+                      .index_bytes = bound_index_bytes(extent_count, write.checksums.size()) + undo_bytes +
+                                     linked_blocks * SharedBlockRecord::kMaxEncodedBytes};
   const uint64_t headroom_bytes =
       rewrite_count * bound_rewrite_bytes(state.index.get_undo_bytes() + undo_bytes,
                                           state.index.get_uncommitted_block_count() + write.checksums.size());
@@ -129,6 +132,7 @@ Result<Growth> admit_metadata(const JournalRecord& record, const StoreState& sta
 
 Growth& Growth::operator+=(const Growth& other) {
   data_blocks += other.data_blocks;
+  linked_blocks += other.linked_blocks;
   index_bytes += other.index_bytes;
   metadata_bytes += other.metadata_bytes;
   return *this;

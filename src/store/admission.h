@@ -7,6 +7,7 @@ namespace fedpool::store {
 // Upper bounds of what records add to a StoreState.
 struct Growth {
   uint64_t data_blocks = 0;
+  uint64_t linked_blocks = 0;  // They count as data, but need no free blocks.
   uint64_t index_bytes = 0;
   uint64_t metadata_bytes = 0;
 

@@ -41,6 +41,9 @@ enum class WritePriority : uint8_t {
   kPipelined = 4,  // Any other write of a tenant.
 };
 
+// Blocks of the written object that have, or retain, data of exactly these versions.
+using LinkSources = absl::InlinedVector<VersionedRange, 1>;
+
 struct BlockWrite {
   ObjectId object_id;
   BlockRange blocks;
@@ -57,6 +60,11 @@ struct BlockWrite {
   WritePriority priority = WritePriority::kRecovery;
   // Called, unless it is null, when only the wait of `is_only_copy` remains.
   std::function<void()> handle_durable;
+  // If not empty, the write is a link. It has no `data`, and acts as if it had that of these blocks, in this order, but
+  // transfers none. Their sizes add up to that of `blocks`. It shares any damage that they have.
+  LinkSources link_sources;
+  // Start no commit, but join the next one, which follows within about 250 ms. For links and writes of zeros.
+  bool is_deferrable = false;
 };
 
 // Returns the versions that a write with `watermark` releases: those of its epoch, up to it.
@@ -104,7 +112,10 @@ class BlockStore {
   // Fails with kResourceExhausted if the device or its index is full, or if a reversible write cannot retain what it
   // replaces. Zero writes and irreversible overwrites succeed on a full device.
   // That code means that no block has changed. An index that fills up during a long write of zeros gives kAborted.
+  // A link fails with kNotFound, and changes nothing, unless read_prior_blocks() could return all its sources as data.
   virtual Task<Status> write_blocks(BlockWrite write) = 0;
+  // Commits the deferrable writes that have started so far without further delay.
+  virtual void expedite_writes() = 0;
   // Returns versions and the matching data, as of one instant during the call. Fails with kDataLoss on a bad checksum.
   virtual Task<Result<BlockData>> read_blocks(ObjectId object_id, BlockRange blocks) = 0;
 
@@ -118,6 +129,8 @@ class BlockStore {
   // none. It is equal on all servers for equal pairs, however they are split into extents. Reads at most the index
   // pages at the two ends of `blocks`.
   virtual Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) = 0;
+  // Returns the size of the blocks that have data, at the same cost.
+  virtual Task<Result<uint64_t>> count_data_bytes(ObjectId object_id, BlockRange blocks) = 0;
   [[nodiscard]] virtual ObjectSummary get_summary(ObjectId object_id) const = 0;
   // Returns the highest BlockWrite::watermark among the writes that changed the object, also after a restart.
   [[nodiscard]] virtual Version get_watermark(ObjectId object_id) const = 0;

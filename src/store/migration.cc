@@ -175,6 +175,7 @@ bool load_legacy_extents(const LegacyExtentsRecord& record, const Geometry& geom
 
 bool apply_legacy_record(JournalRecord& record, StoreState& state) {
   const ObjectRange range = get_record_range(record);
+  if (const auto* write = std::get_if<WriteRecord>(&record); write != nullptr && write->is_link) return false;
   if (StoredExtentList* previous = find_previous_extents(record)) {
     *previous = remove_checksums(state.index.list_extents(range));
   } else if (!std::holds_alternative<MetadataRecord>(record)) {

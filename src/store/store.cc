@@ -13,7 +13,21 @@
 namespace fedpool::store {
 namespace {
 
+Status validate_link(const BlockWrite& write) {
+  FEDPOOL_RETURN_IF_ERROR(validate_range(write.blocks, kMaxTransferBlocks));
+  uint64_t block_count = 0;
+  for (const VersionedRange& source : write.link_sources) {
+    FEDPOOL_RETURN_IF_ERROR(validate_range(source.blocks, kMaxTransferBlocks));
+    block_count += source.blocks.size();
+  }
+  if (write.data.empty() && block_count == write.blocks.size()) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "a link with block_count={} must have as many source blocks and no data, but has {} and data_bytes={}",
+      write.blocks.size(), block_count, write.data.size()));
+}
+
 Status validate_write(const BlockWrite& write) {
+  if (!write.link_sources.empty()) FEDPOOL_RETURN_IF_ERROR(validate_link(write));
   const bool has_data = !write.data.empty();
   FEDPOOL_RETURN_IF_ERROR(validate_range(write.blocks, has_data ? kMaxTransferBlocks : kAllBlocks.size()));
   if (has_data &&
@@ -53,16 +67,20 @@ class DeviceStore final : public Store {
     WriteRecord record{write.object_id, write.blocks, write.version, write.watermark, write.is_repair};
     record.is_reversible = write.is_reversible && !write.is_repair;
     record.priority = write.priority;
+    record.is_link = !write.link_sources.empty();
     for (size_t index = 0; index < write.data.size() / kBlockBytes; ++index) {
       const ByteSpan block = ByteSpan(write.data).subspan(to_byte_count(index), kBlockBytes);
       record.checksums.push_back(keyed_checksum_.compute_checksum(block, write.checksums[index]));
     }
-    return pipeline_.submit_change(std::move(record), std::move(write.data), write.is_only_copy,
-                                   std::move(write.handle_durable));
+    return pipeline_.submit_change(
+        {.record = std::move(record), .data = std::move(write.data), .link_sources = std::move(write.link_sources)},
+        {write.is_only_copy, write.is_deferrable, std::move(write.handle_durable)});
   }
 
+  void expedite_writes() override { pipeline_.expedite_changes(); }
+
   Task<Status> discard_blocks(ObjectId object_id, Version through) override {
-    Status status = co_await pipeline_.submit_change(DiscardRecord{object_id, kAllBlocks, through});
+    Status status = co_await pipeline_.submit_change({DiscardRecord{object_id, kAllBlocks, through}});
     if (through != kMaxVersion) release_versions(object_id, {.through = through});
     co_return status;
   }
@@ -98,7 +116,15 @@ class DeviceStore final : public Store {
   }
 
   Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
-    return index_reader_.read_digest(object_id, blocks);
+    const Result<ExtentSummary> summary = co_await index_reader_.read_summary(object_id, blocks);
+    if (!summary.ok()) co_return summary.status();
+    co_return summary->digest;
+  }
+
+  Task<Result<uint64_t>> count_data_bytes(ObjectId object_id, BlockRange blocks) override {
+    const Result<ExtentSummary> summary = co_await index_reader_.read_summary(object_id, blocks);
+    if (!summary.ok()) co_return summary.status();
+    co_return to_byte_count(summary->data_block_count);
   }
 
   [[nodiscard]] ObjectSummary get_summary(ObjectId object_id) const override {
@@ -138,11 +164,11 @@ class DeviceStore final : public Store {
   [[nodiscard]] GrantUsage get_usage(GrantId grant_id) const override { return state_->index.get_usage(grant_id); }
 
   Task<Status> commit_metadata_for(MetadataUse use, std::vector<MetadataChange> changes) override {
-    return pipeline_.submit_change(MetadataRecord{std::move(changes), use});
+    return pipeline_.submit_change({MetadataRecord{std::move(changes), use}});
   }
 
   Task<Status> confirm_commits() override {
-    return pipeline_.submit_change(MetadataRecord{}, {}, /*needs_confirmation=*/true);
+    return pipeline_.submit_change({MetadataRecord{}}, {.needs_confirmation = true});
   }
 
   [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override {

@@ -26,8 +26,9 @@ struct Server {
         open_store(process, device, {.handle_fatal_error = handle_fatal_error, .memory_limit_bytes = 1}));
   }
 
-  void run_change(Task<Status> change) {
-    const Status status = simulation.run_task(std::move(change));
+  void run_change(Task<Status> change) { check_status(simulation.run_task(std::move(change))); }
+
+  void check_status(const Status& status) {
     simulation.advance_time(1us);
     FEDPOOL_CHECK(status.ok() || absl::IsResourceExhausted(status) || has_stopped, "{}", status.ToString());
   }
@@ -36,6 +37,13 @@ struct Server {
     const Buffer data = Buffer::allocate_zeroed(2 * kBlockBytes);
     const uint64_t begin = sequence * 5 % kBlockCount;
     run_change(store.write_blocks({kObject, {begin, begin + 2}, {1, sequence}, data, compute_block_checksums(data)}));
+    const Status link_status =
+        simulation.run_task(store.write_blocks({.object_id = kObject,
+                                                .blocks = {begin + 200, begin + 202},
+                                                .version = {2, sequence},
+                                                .is_reversible = sequence % 8 == 0,
+                                                .link_sources = {{{1, sequence}, {begin, begin + 2}}}}));
+    if (!absl::IsNotFound(link_status)) check_status(link_status);
     run_change(store.write_blocks({kObject, {begin + 100, begin + 102}, {sequence, 1}}));
     run_change(store.discard_blocks(kObject, {1, sequence / 2}));
     run_change(store.commit_metadata({{"a", std::string(value_bytes, 'v')}, {"a", std::nullopt}, {"b", "value"}}));
@@ -54,7 +62,7 @@ Value read_object(const DiskImage& image, uint64_t address) {
   return value;
 }
 
-// Has a checkpoint, an index page, journal pages of two runs, tail slots and inline tails.
+// Has a checkpoint, an index page, shared blocks, journal pages of two runs, tail slots and inline tails.
 DiskImage make_valid_image() {
   Server server;
   for (uint64_t run = 0; run < 2; ++run) {

@@ -18,14 +18,6 @@ constexpr uint64_t kReservationMemoryBytes = 64;
 // When overwrites find no run for their tail, reservations yield about as many as one renewal needs.
 constexpr int kYieldedReservations = 8;
 
-void append_run(BlockRun run, RunList& runs) {
-  if (!runs.empty() && runs.back().get_end() == run.address) {
-    runs.back().block_count += run.block_count;
-  } else {
-    runs.push_back(run);
-  }
-}
-
 }  // namespace
 
 BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockIndex& index, const StoreOptions& options)

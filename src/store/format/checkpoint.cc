@@ -22,11 +22,13 @@ CheckpointEncoder::CheckpointEncoder(const StoreState& state)
     : state_(state),
       objects_(state.index),
       garbage_(state.index.get_garbage()),
+      shared_blocks_(state.index.get_shared_blocks()),
       chunk_count_(state.index.get_used_blocks().get_chunk_count()) {}
 
 Buffer CheckpointEncoder::encode_piece(size_t max_bytes) {
   while (pending_.size() < max_bytes && !is_finished_) {
-    is_finished_ = !encode_next_leaves() && !encode_next_bitmap_chunk() && !encode_next_metadata();
+    is_finished_ =
+        !encode_next_leaves() && !encode_next_shared_block() && !encode_next_bitmap_chunk() && !encode_next_metadata();
   }
   const size_t byte_count = std::min(max_bytes, pending_.size());
   if (byte_count == 0) return {};
@@ -72,6 +74,13 @@ void CheckpointEncoder::encode_leaves(const LeafDirectory::SlotList& slots) {
     if (leaf->page) record.page = {leaf->page->get_location(), leaf->page->get_version_bound()};
     encode_record(record, pending_);
   }
+}
+
+bool CheckpointEncoder::encode_next_shared_block() {
+  if (shared_blocks_.empty()) return false;
+  const auto block = shared_blocks_.extract(shared_blocks_.begin());
+  encode_record(SharedBlockRecord{block.key(), block.mapped()}, pending_);
+  return true;
 }
 
 bool CheckpointEncoder::encode_next_bitmap_chunk() {

@@ -11,8 +11,8 @@ namespace fedpool::store {
 
 // Encodes the resident part of a StoreState in pieces, while the state changes. Performs no I/O.
 //
-// The objects and leaves are those at the construction of the encoder. The bitmap and the metadata may be later, which
-// is harmless, because replaying a record overwrites the bits and keys that it changed.
+// The objects, leaves and shared blocks are those at the construction of the encoder. The bitmap and the metadata may
+// be later, which is harmless, because replaying a record overwrites the bits and keys that it changed.
 class CheckpointEncoder {
  public:
   explicit CheckpointEncoder(const StoreState& state);
@@ -29,6 +29,7 @@ class CheckpointEncoder {
   // Each returns false if its part is complete.
   bool encode_next_object();
   bool encode_next_leaves();
+  bool encode_next_shared_block();
   bool encode_next_bitmap_chunk();
   bool encode_next_metadata();
   void encode_leaves(const LeafDirectory::SlotList& slots);
@@ -39,6 +40,7 @@ class CheckpointEncoder {
   std::deque<std::shared_ptr<BlockIndex::Object>> garbage_;
   std::vector<std::shared_ptr<const LeafDirectory::SlotList>> branches_;  // Of the current object, in reverse order.
   UndoLog undo_log_;                                                      // Of the current object.
+  BlockReferences::SharedBlockMap shared_blocks_;
   uint64_t next_chunk_index_ = 0;
   const uint64_t chunk_count_;
   std::optional<std::string> last_key_;

@@ -53,6 +53,13 @@ BitmapRecord read_bitmap_record(const Geometry& geometry, Decoder& decoder) {
   return record;
 }
 
+SharedBlockRecord read_shared_block_record(BlockRun data_region, Decoder& decoder) {
+  const SharedBlockRecord record{decoder.read_varint(data_region.get_end()),
+                                 static_cast<uint32_t>(decoder.read_varint(INT32_MAX))};
+  decoder.require(record.link_count > 0 && data_region.contains({record.address, 1}));
+  return record;
+}
+
 LegacyExtentsRecord read_legacy_extents_record(BlockRun data_region, Decoder& decoder) {
   return {read_object_id(decoder), read_version(decoder), read_extents(0, data_region, decoder)};
 }
@@ -98,9 +105,15 @@ void encode_record(const UndoRecord& record, Encoder& encoder) {
 
 void encode_record(const BitmapRecord& record, Encoder& encoder) {
   const RecordFrame frame(encoder, RecordType::kBitmap);
-  encoder.put_varint(0);  // Which bit of the blocks' reference counts this is. Shared blocks will need higher ones.
+  encoder.put_varint(0);  // Reserved.
   encoder.put_varint(record.chunk_index);
   encoder.put_fixed(record.words);
+}
+
+void encode_record(const SharedBlockRecord& record, Encoder& encoder) {
+  const RecordFrame frame(encoder, RecordType::kSharedBlock);
+  encoder.put_varint(record.address);
+  encoder.put_varint(record.link_count);
 }
 
 std::optional<CheckpointRecord> decode_checkpoint_record(ByteSpan bytes, const Geometry& geometry) {
@@ -114,6 +127,8 @@ std::optional<CheckpointRecord> decode_checkpoint_record(ByteSpan bytes, const G
       return finish_record<CheckpointRecord>(read_undo_record(geometry.data, decoder), decoder);
     case RecordType::kBitmap:
       return finish_record<CheckpointRecord>(read_bitmap_record(geometry, decoder), decoder);
+    case RecordType::kSharedBlock:
+      return finish_record<CheckpointRecord>(read_shared_block_record(geometry.data, decoder), decoder);
     case RecordType::kLegacyExtents:
       return finish_record<CheckpointRecord>(read_legacy_extents_record(geometry.data, decoder), decoder);
     case RecordType::kMetadata:

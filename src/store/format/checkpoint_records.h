@@ -54,6 +54,14 @@ struct BitmapRecord {
   std::array<uint64_t, kWordCount> words{};
 };
 
+// A device block with several references.
+struct SharedBlockRecord {
+  static constexpr uint64_t kMaxEncodedBytes = 16;
+
+  BlockAddress address = kNoAddress;
+  uint32_t link_count = 0;  // The references beyond the first.
+};
+
 // In format versions 1 to 3: the next extents of an object.
 struct LegacyExtentsRecord {
   ObjectId object_id;
@@ -61,8 +69,8 @@ struct LegacyExtentsRecord {
   ExtentBuffer extents;
 };
 
-using CheckpointRecord =
-    std::variant<ObjectRecord, LeafRecord, UndoRecord, BitmapRecord, LegacyExtentsRecord, MetadataRecord>;
+using CheckpointRecord = std::variant<ObjectRecord, LeafRecord, UndoRecord, BitmapRecord, SharedBlockRecord,
+                                      LegacyExtentsRecord, MetadataRecord>;
 
 // Returns an upper bound of the size of a LeafRecord without its recent extents, wherever its page is. It is at most
 // kEncodedLeafBytes.
@@ -73,6 +81,7 @@ void encode_record(const ObjectRecord& record, Encoder& encoder);
 void encode_record(const LeafRecord& record, Encoder& encoder);
 void encode_record(const UndoRecord& record, Encoder& encoder);
 void encode_record(const BitmapRecord& record, Encoder& encoder);
+void encode_record(const SharedBlockRecord& record, Encoder& encoder);
 
 // As decode_journal_record().
 std::optional<CheckpointRecord> decode_checkpoint_record(ByteSpan bytes, const Geometry& geometry);

@@ -9,7 +9,7 @@
 namespace fedpool::store {
 
 // Version 2 keeps two copies of each journal page on all but small devices, version 3 adds packed blocks, version 4
-// index pages, and version 5 wide addresses. Opening a device converts it to the latest version.
+// index pages, and version 5 wide addresses and links. Opening a device converts it to the latest version.
 inline constexpr uint32_t kMinFormatVersion = 1;
 inline constexpr uint32_t kMinPagedFormatVersion = 4;
 inline constexpr uint32_t kFormatVersion = 5;
@@ -39,6 +39,15 @@ struct BlockRun {
 };
 
 using RunList = absl::InlinedVector<BlockRun, 2>;
+
+// Joins `run` with the last of `runs` if they are adjacent.
+inline void append_run(BlockRun run, RunList& runs) {
+  if (!runs.empty() && runs.back().get_end() == run.address) {
+    runs.back().block_count += run.block_count;
+  } else {
+    runs.push_back(run);
+  }
+}
 
 inline constexpr uint32_t kSuperblockCount = 2;
 inline constexpr uint32_t kMaxCommitsInFlight = 8;

@@ -44,7 +44,7 @@ FlaggedRange read_range(uint64_t origin, Decoder& decoder) {
 void put_object_id(ObjectId object_id, Encoder& encoder) {
   encoder.put_fixed(object_id.grant_id);
   encoder.put_varint(to_number(object_id.volume_id));
-  encoder.put_varint(0);  // Reserved for a snapshot number.
+  encoder.put_varint(0);  // Reserved.
 }
 
 ObjectId read_object_id(Decoder& decoder) {

@@ -21,7 +21,10 @@ enum class RecordType : uint8_t {
   kReversibleWrite,
   kReversibleClear,
   kRelease,
-  kUndo
+  kUndo,
+  kLink,
+  kReversibleLink,
+  kSharedBlock
 };
 
 inline constexpr size_t kLengthPrefixBytes = sizeof(uint32_t);

@@ -24,8 +24,13 @@ StoredExtentList read_previous_extents(BlockRange blocks, uint64_t epoch, BlockR
   return extents;
 }
 
+RecordType get_record_type(const WriteRecord& record) {
+  if (record.is_link) return record.is_reversible ? RecordType::kReversibleLink : RecordType::kLink;
+  return record.is_reversible ? RecordType::kReversibleWrite : RecordType::kWrite;
+}
+
 void encode_record(const WriteRecord& record, Encoder& encoder) {
-  const RecordFrame frame(encoder, record.is_reversible ? RecordType::kReversibleWrite : RecordType::kWrite);
+  const RecordFrame frame(encoder, get_record_type(record));
   put_object_id(record.object_id, encoder);
   put_range({record.blocks, record.has_data(), record.is_repair}, 0, encoder);
   put_version(record.version, encoder);
@@ -50,8 +55,10 @@ uint64_t count_data_blocks(const StoredExtentList& extents) {
   return block_count;
 }
 
-WriteRecord read_write_record(bool is_reversible, BlockRun data_region, Decoder& decoder) {
-  WriteRecord record{.object_id = read_object_id(decoder)};
+WriteRecord read_write_record(RecordType type, BlockRun data_region, Decoder& decoder) {
+  const bool is_reversible = type == RecordType::kReversibleWrite || type == RecordType::kReversibleLink;
+  WriteRecord record{.object_id = read_object_id(decoder),
+                     .is_link = type == RecordType::kLink || type == RecordType::kReversibleLink};
   const auto [blocks, has_data, is_repair] = read_range(0, decoder);
   record.blocks = blocks;
   record.is_repair = is_repair;
@@ -220,8 +227,9 @@ std::optional<JournalRecord> decode_journal_record(ByteSpan bytes, const Geometr
   switch (const RecordType type = read_record_type(decoder)) {
     case RecordType::kWrite:
     case RecordType::kReversibleWrite:
-      return finish_record<JournalRecord>(
-          read_write_record(type == RecordType::kReversibleWrite, geometry.data, decoder), decoder);
+    case RecordType::kLink:
+    case RecordType::kReversibleLink:
+      return finish_record<JournalRecord>(read_write_record(type, geometry.data, decoder), decoder);
     case RecordType::kDiscard:
       return finish_record<JournalRecord>(read_discard_record(geometry.data, decoder), decoder);
     case RecordType::kClear:

@@ -27,6 +27,7 @@ struct WriteRecord {
   bool is_reversible = false;
   BlockChecksums previous_checksums;                  // Of the data blocks in `previous`, if the write is reversible.
   WritePriority priority = WritePriority::kRecovery;  // Not part of the encoding.
+  bool is_link = false;                               // The index already refers to `runs`.
 
   [[nodiscard]] bool has_data() const { return !checksums.empty(); }
   [[nodiscard]] bool replaces(Version other) const { return is_repair ? other <= version : other < version; }

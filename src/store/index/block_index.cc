@@ -53,7 +53,7 @@ void append_leaf(LeafDirectory& leaves, LeafDirectory::Slot slot) {
 }  // namespace
 
 BlockIndex::BlockIndex(uint64_t address_count, uint64_t memory_limit_bytes)
-    : address_count_(address_count), memory_limit_bytes_(memory_limit_bytes), used_blocks_(address_count) {
+    : address_count_(address_count), memory_limit_bytes_(memory_limit_bytes), references_(address_count) {
   append_leaf(empty_object_.leaves, {0, std::make_shared<Leaf>()});
 }
 
@@ -102,20 +102,13 @@ void BlockIndex::release_leaf(const Leaf& leaf, std::vector<BlockRun>& freed_run
   recent_bytes_ -= leaf.recent.get_size_bytes();
   leaf.candidate.unlink();
   if (!leaf.page || !page_groups_.remove_page(leaf.page->get_location())) return;
-  for (const BlockRun run : leaf.page->get_location().runs) free_run(run, freed_runs);
+  for (const BlockRun run : leaf.page->get_location().runs) references_.free_run(run, freed_runs);
 }
 
 void BlockIndex::update_cache_capacity() {
   // Buffers have spare capacity, and a checkpoint in progress holds the former state of the leaves that change.
   const uint64_t resident_bytes = (leaf_count_ + objects_.size()) * kLeafMemoryBytes + 2 * recent_bytes_;
   page_cache_.set_capacity_bytes(memory_limit_bytes_ - std::min(memory_limit_bytes_, resident_bytes));
-}
-
-void BlockIndex::use_run(BlockRun run) { has_block_conflict_ |= !used_blocks_.set_blocks(run, /*is_used=*/true); }
-
-void BlockIndex::free_run(BlockRun run, std::vector<BlockRun>& freed_runs) {
-  has_block_conflict_ |= !used_blocks_.set_blocks(run, /*is_used=*/false);
-  if (run.block_count > 0) freed_runs.push_back(run);
 }
 
 void BlockIndex::assign_extent(Leaf& leaf, const StoredExtent& extent) {
@@ -178,16 +171,16 @@ void BlockIndex::maybe_split_leaf(ObjectId object_id, Object& object, uint64_t b
 bool BlockIndex::apply_record(const WriteRecord& record, std::vector<BlockRun>& freed_runs) {
   const RecordEffect effect = compute_effect(record);
   Object& object = edit_object(record.object_id);
+  for (const BlockRun run : record.runs) record.is_link ? references_.share_run(run) : references_.use_run(run);
   if (record.is_reversible) {
     for (UndoRecord& undo_record : make_undo_records(record))
       add_undo_entry(record.object_id, object, {std::move(undo_record)});
   } else {
-    for (const StoredExtent& extent : effect.removed) free_run(extent.get_run(), freed_runs);
+    for (const StoredExtent& extent : effect.removed) references_.free_run(extent.get_run(), freed_runs);
   }
   if (!effect.added.empty()) apply_effect(record.object_id, object, effect, record.watermark);
-  for (const StoredExtent& extent : effect.added) use_run(extent.get_run());
   for (const StoredExtent& extent : effect.superseded) {
-    if (!retain_late_extent(object, record, extent) && extent.has_data()) freed_runs.push_back(extent.get_run());
+    if (!retain_late_extent(object, record, extent)) references_.free_run(extent.get_run(), freed_runs);
   }
   release_versions(record.object_id, object, get_committed_versions(record.watermark), freed_runs);
   return true;
@@ -207,7 +200,6 @@ bool BlockIndex::retain_late_extent(Object& object, const WriteRecord& record, c
   if ((version == extent.version && !is_irreversible) || !object.undo_log.has_replacement(version, extent.blocks)) {
     return false;
   }
-  use_run(extent.get_run());
   const auto kind = is_irreversible ? UndoRecord::Kind::kLateIrreversible : UndoRecord::Kind::kLateReversible;
   add_undo_entry(record.object_id, object, {{version, extent.blocks, kind, ExtentBuffer({&extent, 1})}});
   return true;
@@ -221,7 +213,7 @@ void BlockIndex::release_versions(ObjectId object_id, Object& object, VersionRan
     add_blocks(object_id, 0, -static_cast<int64_t>(entry.count_data_blocks()), -count_uncommitted_blocks(entry));
     undo_bytes_ -= bound_record_bytes(entry);
     entry.extents.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
-      free_run(extent.get_run(), freed_runs);
+      references_.free_run(extent.get_run(), freed_runs);
       return true;
     });
     if (!entry.leaves.empty()) discard_leaves(entry.leaves, freed_runs);
@@ -238,7 +230,7 @@ bool BlockIndex::apply_record(const ReleaseRecord& record, std::vector<BlockRun>
 
 bool BlockIndex::apply_record(const DiscardRecord& record, std::vector<BlockRun>& freed_runs) {
   const RecordEffect effect = compute_effect(record);
-  for (const StoredExtent& extent : effect.removed) free_run(extent.get_run(), freed_runs);
+  for (const StoredExtent& extent : effect.removed) references_.free_run(extent.get_run(), freed_runs);
   if (!effect.added.empty()) apply_effect(record.object_id, edit_object(record.object_id), effect, Version{});
   return true;
 }
@@ -306,7 +298,7 @@ bool BlockIndex::apply_record(const ReclaimRecord& record, std::vector<BlockRun>
   LeafDirectory& leaves = copy_if_shared(garbage_.front()).leaves;
   const Leaf& leaf = *leaves.get_last_leaf().leaf;
   garbage_block_count_ -= leaf.summary.data_block_count;
-  for (const BlockRun run : record.data_runs) free_run(run, freed_runs);
+  for (const BlockRun run : record.data_runs) references_.free_run(run, freed_runs);
   release_leaf(leaf, freed_runs);
   leaves.remove_last_leaf();
   if (leaves.empty()) garbage_.pop_front();
@@ -319,7 +311,7 @@ bool BlockIndex::apply_record(FlushRecord& record, std::vector<BlockRun>& freed_
   if (!leaves.is_aligned(record.blocks)) return false;
   LeafDirectory::SlotList slots;
   for (const FlushRecord::Page& page : record.pages) {
-    for (const BlockRun run : page.location.runs) use_run(run);
+    for (const BlockRun run : page.location.runs) references_.use_run(run);
     auto index_page = std::make_shared<IndexPage>(page_cache_, page.location, page.summary.version_bound);
     slots.push_back(add_leaf(record.object_id, page.begin, {page.summary, std::move(index_page)}));
   }
@@ -337,7 +329,7 @@ bool BlockIndex::apply_record(FlushRecord& record, std::vector<BlockRun>& freed_
 }
 
 bool BlockIndex::apply_record(PageMoveRecord& record, std::vector<BlockRun>& freed_runs) {
-  for (const BlockRun run : record.location.runs) use_run(run);
+  for (const BlockRun run : record.location.runs) references_.use_run(run);
   bool is_used = false;
   PageLocation location = record.location;
   for (PageMoveRecord::Page& page : record.pages) {
@@ -352,7 +344,7 @@ bool BlockIndex::apply_record(PageMoveRecord& record, std::vector<BlockRun>& fre
     is_used = true;
   }
   if (is_used) return true;
-  for (const BlockRun run : record.location.runs) free_run(run, freed_runs);
+  for (const BlockRun run : record.location.runs) references_.free_run(run, freed_runs);
   return true;
 }
 
@@ -360,8 +352,8 @@ void BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) co
   absl::InlinedVector<const LeafDirectory*, kMaxTransferBlocks> directories;
   for (const WriteRecord* record : records) {
     directories.push_back(&get_object(record->object_id).leaves);
-    for (const BlockRun run : record->runs) used_blocks_.prefetch_word(run.address);
-    for (const StoredExtent& extent : record->previous) used_blocks_.prefetch_word(extent.address);
+    for (const BlockRun run : record->runs) get_used_blocks().prefetch_word(run.address);
+    for (const StoredExtent& extent : record->previous) get_used_blocks().prefetch_word(extent.address);
   }
   for (int depth = 0; depth < LeafDirectory::kPrefetchDepth; ++depth) {
     for (size_t index = 0; index < records.size(); ++index) {
@@ -412,7 +404,12 @@ bool BlockIndex::load_record(UndoRecord& record) {
 }
 
 bool BlockIndex::load_record(const BitmapRecord& record) {
-  used_blocks_.set_chunk(record);
+  references_.load_record(record);
+  return true;
+}
+
+bool BlockIndex::load_record(const SharedBlockRecord& record) {
+  references_.load_record(record);
   return true;
 }
 
@@ -428,13 +425,12 @@ bool BlockIndex::load_record(const LegacyExtentsRecord& record) {
 }
 
 bool BlockIndex::rebuild_used_blocks() {
-  used_blocks_ = BlockBitmap(address_count_);
-  has_block_conflict_ = false;
+  references_ = BlockReferences(address_count_);
   IndexCursor cursor;
   while (const std::optional<ObjectRange> range = find_next_leaf(cursor)) {
     const StoredExtentList extents = list_extents(*range);
-    for (const StoredExtent& extent : extents) used_blocks_.prefetch_word(extent.address);
-    for (const StoredExtent& extent : extents) use_run(extent.get_run());
+    for (const StoredExtent& extent : extents) get_used_blocks().prefetch_word(extent.address);
+    for (const StoredExtent& extent : extents) references_.use_run(extent.get_run());
     cursor = {range->object_id, range->blocks.end};
   }
   return !take_block_conflict();
@@ -453,6 +449,11 @@ PinnedPages BlockIndex::pin_pages(ObjectRange range) const {
     return true;
   });
   return pages;
+}
+
+void BlockIndex::pin_prior_pages(ObjectRange range, PinnedPages& pages) const {
+  for (const std::shared_ptr<IndexPage>& page : pin_pages(range)) pages.add_page(page);
+  get_object(range.object_id).undo_log.pin_pages(range.blocks, pages);
 }
 
 void BlockIndex::visit_extents(ObjectRange range, ExtentVisitor visitor) const {

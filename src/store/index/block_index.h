@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "store/index/block_bitmap.h"
+#include "store/index/block_references.h"
 #include "store/index/leaf_directory.h"
 #include "store/index/page_groups.h"
 #include "store/index/record_effect.h"
@@ -69,6 +69,7 @@ class BlockIndex {
   [[nodiscard]] bool load_record(LeafRecord& record);
   [[nodiscard]] bool load_record(UndoRecord& record);
   [[nodiscard]] bool load_record(const BitmapRecord& record);
+  [[nodiscard]] bool load_record(const SharedBlockRecord& record);
   [[nodiscard]] bool load_record(const LegacyExtentsRecord& record);
   // Derives the used blocks from the extents. Returns false if two overlap. There must be no page and no garbage.
   [[nodiscard]] bool rebuild_used_blocks();
@@ -83,6 +84,8 @@ class BlockIndex {
   [[nodiscard]] bool is_loaded(ObjectRange range) const;
   // Returns all pages of `range`.
   [[nodiscard]] PinnedPages pin_pages(ObjectRange range) const;
+  // Adds the pages that list_prior_extents() needs for `range` to `pages`.
+  void pin_prior_pages(ObjectRange range, PinnedPages& pages) const;
   // Visits the extents in order, clipped to `range`, which must be loaded.
   void visit_extents(ObjectRange range, ExtentVisitor visitor) const;
   // The same as a list. Its checksums are valid until the index changes.
@@ -95,10 +98,12 @@ class BlockIndex {
   [[nodiscard]] std::optional<ObjectRange> find_flush_candidate(uint64_t min_recent_bytes,
                                                                 absl::FunctionRef<bool(ObjectRange)> is_eligible) const;
 
-  [[nodiscard]] const BlockBitmap& get_used_blocks() const { return used_blocks_; }
-  // Returns whether a record has freed a free block or taken a used one since the last call. That is normal during
-  // replay, because a checkpoint has a later state of the bitmap than of the leaves.
-  bool take_block_conflict() { return std::exchange(has_block_conflict_, false); }
+  [[nodiscard]] const BlockBitmap& get_used_blocks() const { return references_.get_used_blocks(); }
+  [[nodiscard]] const BlockReferences::SharedBlockMap& get_shared_blocks() const {
+    return references_.get_shared_blocks();
+  }
+  // See BlockReferences::take_conflict.
+  bool take_block_conflict() { return references_.take_conflict(); }
   [[nodiscard]] uint64_t get_data_block_count() const { return data_block_count_; }
   [[nodiscard]] GrantUsage get_usage(GrantId grant_id) const;
   [[nodiscard]] uint64_t get_uncommitted_block_count() const { return uncommitted_block_count_; }
@@ -108,9 +113,10 @@ class BlockIndex {
   // Returns the total size of Leaf::recent.
   [[nodiscard]] uint64_t get_recent_bytes() const { return recent_bytes_; }
   [[nodiscard]] uint64_t get_undo_bytes() const { return undo_bytes_; }
-  // Returns an upper bound of the size of the objects and leaves in a checkpoint.
+  // Returns an upper bound of the size of the objects, leaves and shared blocks in a checkpoint.
   [[nodiscard]] uint64_t get_encoded_bytes() const {
-    return (objects_.size() + garbage_.size()) * kEncodedObjectBytes + leaf_record_bytes_ + recent_bytes_ + undo_bytes_;
+    return (objects_.size() + garbage_.size()) * kEncodedObjectBytes + leaf_record_bytes_ + recent_bytes_ +
+           undo_bytes_ + get_shared_blocks().size() * SharedBlockRecord::kMaxEncodedBytes;
   }
   [[nodiscard]] const PageGroups& get_page_groups() const { return page_groups_; }
   [[nodiscard]] const PageCache& get_page_cache() const { return page_cache_; }
@@ -129,8 +135,6 @@ class BlockIndex {
   void release_leaf(const Leaf& leaf, std::vector<BlockRun>& freed_runs);
   void list_candidate(const Leaf& leaf);
   void update_cache_capacity();
-  void use_run(BlockRun run);
-  void free_run(BlockRun run, std::vector<BlockRun>& freed_runs);
 
   void apply_effect(ObjectId object_id, Object& object, const RecordEffect& effect, Version watermark);
   void assign_extent(Leaf& leaf, const StoredExtent& extent);
@@ -160,8 +164,7 @@ class BlockIndex {
   std::optional<ObjectRecord> loading_record_;
   Object* loading_object_ = nullptr;
   UndoEntry* loading_entry_ = nullptr;  // The latest of that object.
-  BlockBitmap used_blocks_;
-  bool has_block_conflict_ = false;
+  BlockReferences references_;
   uint64_t leaf_count_ = 0;
   uint64_t leaf_record_bytes_ = 0;  // Without the recent extents.
   uint64_t recent_bytes_ = 0;

@@ -51,8 +51,8 @@ Task<Status> PageLoader::load_range(ObjectRange range) {
 
 Task<Status> PageLoader::load_prior_range(ObjectRange range) {
   while (true) {
-    PinnedPages pages = index_.pin_pages(range);
-    index_.get_object(range.object_id).undo_log.pin_pages(range.blocks, pages);
+    PinnedPages pages;
+    index_.pin_prior_pages(range, pages);
     if (std::ranges::all_of(pages, &IndexPage::is_loaded)) co_return absl::OkStatus();
     FEDPOOL_CO_RETURN_IF_ERROR(co_await load_pages(pages));
   }

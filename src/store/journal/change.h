@@ -30,6 +30,7 @@ struct Change {
   uint64_t replaced_extent_count = 0;                 // By the earlier parts, at least one for each.
   absl::InlinedVector<LoggedBlock, 1> logged_blocks;  // Sorted.
   bool has_new_cells = false;
+  LinkSources link_sources;
 
   void finish(const Status& status) const;
   // Removes the blocks before `end` from a write or discard, and returns them as a change of their own.

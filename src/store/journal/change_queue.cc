@@ -1,5 +1,7 @@
 #include "store/journal/change_queue.h"
 
+#include <fmt/core.h>
+
 #include "base/test_hooks.h"
 
 namespace fedpool::store {
@@ -64,7 +66,10 @@ ChangeQueue::Resolution ChangeQueue::try_resolve_first() {
     const uint64_t leaf_end = index_.get_object(range.object_id).leaves.find_leaf(range.blocks.begin).blocks.end;
     if (leaf_end < range.blocks.end) return split_at(leaf_end);
   }
-  if (!index_.is_loaded(range)) return load_pages(change, range);
+  if (!index_.is_loaded(range)) return load_pages(change, index_.pin_pages(range));
+  if (!change.link_sources.empty()) {
+    if (const Resolution resolution = resolve_sources(change); resolution != Resolution::kResolved) return resolution;
+  }
   std::optional<StoredExtentList> extents = resolver_.list_extents(range);
   if (!extents) return Resolution::kMustWait;
   if (extents->size() > kMaxTransferBlocks) return split_at((*extents)[kMaxTransferBlocks].blocks.begin);
@@ -75,11 +80,41 @@ ChangeQueue::Resolution ChangeQueue::try_resolve_first() {
   return Resolution::kResolved;
 }
 
-ChangeQueue::Resolution ChangeQueue::load_pages(Change& change, ObjectRange range) {
+ChangeQueue::Resolution ChangeQueue::resolve_sources(Change& change) {
+  auto& link = std::get<WriteRecord>(change.record);
+  PinnedPages pages = index_.pin_pages({link.object_id, link.blocks});
+  for (const VersionedRange& source : change.link_sources) {
+    if (resolver_.may_free_source(link.object_id, source)) {
+      FEDPOOL_COVER("store.link_delayed");
+      return Resolution::kMustWait;
+    }
+    index_.pin_prior_pages({link.object_id, source.blocks}, pages);
+  }
+  if (!std::ranges::all_of(pages, &IndexPage::is_loaded)) return load_pages(change, std::move(pages));
+
+  link.runs.clear();
+  link.checksums.clear();
+  for (const VersionedRange& source : change.link_sources) {
+    const auto skip_later_writes = [&](Version version, uint64_t /*block_index*/) {
+      return version > source.version ? WriteVisibility::kSkipped : WriteVisibility::kVisible;
+    };
+    for (const StoredExtent& block : index_.list_prior_extents({link.object_id, source.blocks}, skip_later_writes)) {
+      if (block.version != source.version || !block.has_data()) break;
+      append_run(block.get_run(), link.runs);
+      link.checksums.push_back(block.get_checksum(block.blocks.begin));
+    }
+  }
+  if (link.checksums.size() == link.blocks.size()) return Resolution::kResolved;
+  reject_first(absl::NotFoundError(fmt::format("the link to block_index={} lacks some of its block_count={} sources",
+                                               link.blocks.begin, link.blocks.size())));
+  return Resolution::kQueueChanged;
+}
+
+ChangeQueue::Resolution ChangeQueue::load_pages(Change& change, PinnedPages pages) {
   const std::optional<Status> status = PageLoader::get_load_status(change.pages);
   if (!status) return Resolution::kMustWait;
   if (status->ok()) {
-    change.pages = index_.pin_pages(range);
+    change.pages = std::move(pages);
     loader_.start_loads(change.pages);
   } else {
     reject_first(*status);

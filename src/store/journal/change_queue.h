@@ -33,7 +33,9 @@ class ChangeQueue {
   enum class Resolution : uint8_t { kResolved, kMustWait, kQueueChanged };
 
   Resolution try_resolve_first();
-  Resolution load_pages(Change& change, ObjectRange range);
+  // Sets the runs and the checksums of the link `change`.
+  Resolution resolve_sources(Change& change);
+  Resolution load_pages(Change& change, PinnedPages pages);
 
   const BlockIndex& index_;
   const RecordResolver& resolver_;

@@ -56,7 +56,7 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
                             if (scheduler_.get_time() < confirmation_deadline_) {
                               return confirmation_timer_.start_at(confirmation_deadline_);
                             }
-                            maybe_write_confirmation();
+                            deferred_changes_.empty() ? maybe_write_confirmation() : expedite_changes();
                           }),
       failure_timer_(scheduler,
                      [this] {
@@ -71,29 +71,42 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
               std::bind_front(&CommitPipeline::fail_permanently, this)),
       maintenance_(
           scheduler, geometry, state.index, allocator_.get_page_space(), loader_, options_,
-          [this](JournalRecord record) { return submit_change(std::move(record)); }, commit_timer_) {
+          [this](JournalRecord record) { return submit_change({std::move(record)}); }, commit_timer_) {
   if (options_.defragments) {
     defragmenter_.emplace(scheduler, state.index, allocator_, reader_, loader_, write_back_, options_);
   }
   if (!state.index.get_garbage().empty()) commit_timer_.post();
 }
 
-Task<Status> CommitPipeline::submit_change(JournalRecord record, Buffer data, bool needs_confirmation,
-                                           std::function<void()> handle_durable) {
-  const auto completion = std::make_shared<Change::Completion>(Condition(scheduler_), Status(), needs_confirmation);
-  const bool is_maintenance = std::holds_alternative<FlushRecord>(record) ||
-                              std::holds_alternative<ReclaimRecord>(record) ||
-                              std::holds_alternative<PageMoveRecord>(record);
+Task<Status> CommitPipeline::submit_change(Change change, SubmitOptions options) {
+  const auto completion =
+      std::make_shared<Change::Completion>(Condition(scheduler_), Status(), options.needs_confirmation);
+  const bool is_maintenance = std::holds_alternative<FlushRecord>(change.record) ||
+                              std::holds_alternative<ReclaimRecord>(change.record) ||
+                              std::holds_alternative<PageMoveRecord>(change.record);
   has_overlapping_change_ |= !applied_changes_.empty();
-  Change change{std::move(record), std::move(data), completion};
-  is_maintenance ? maintenance_changes_.push_back(std::move(change)) : waiting_changes_.push_change(std::move(change));
+  change.completion = completion;
+  if (options.is_deferrable && waiting_changes_.empty()) {
+    deferred_changes_.push_back(std::move(change));
+  } else {
+    expedite_changes();
+    is_maintenance ? maintenance_changes_.push_back(std::move(change))
+                   : waiting_changes_.push_change(std::move(change));
+  }
   commit_timer_.post();
   co_await completion->finished.wait();
   if (completion->is_awaiting_confirmation) {
-    if (handle_durable) handle_durable();
+    if (options.handle_durable) options.handle_durable();
     co_await completion->finished.wait();
   }
   co_return std::move(completion->status);
+}
+
+void CommitPipeline::expedite_changes() {
+  if (deferred_changes_.empty()) return;
+  for (Change& change : deferred_changes_) waiting_changes_.push_change(std::move(change));
+  deferred_changes_.clear();
+  commit_timer_.post();
 }
 
 bool CommitPipeline::defer_release(const ReleaseRecord& record) {
@@ -138,7 +151,9 @@ void CommitPipeline::advance_commits() {
   write_back_.start_write_backs();
   maintenance_.start_steps();
   checkpointer_.maybe_start_checkpoint();
-  if (needs_confirmation() && !confirmation_timer_.is_pending()) confirmation_timer_.start_at(confirmation_deadline_);
+  if ((needs_confirmation() || !deferred_changes_.empty()) && !confirmation_timer_.is_pending()) {
+    confirmation_timer_.start_at(confirmation_deadline_);
+  }
 }
 
 void CommitPipeline::fail_changes() {
@@ -147,6 +162,7 @@ void CommitPipeline::fail_changes() {
   }
   for (const Change& change : std::exchange(maintenance_changes_, {})) change.finish(failure_);
   while (!waiting_changes_.empty()) waiting_changes_.reject_first(failure_);
+  for (const Change& change : std::exchange(deferred_changes_, {})) change.finish(failure_);
 }
 
 bool CommitPipeline::can_start_commit() const {

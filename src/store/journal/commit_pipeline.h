@@ -25,10 +25,18 @@ class CommitPipeline {
   CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry, const Superblock& superblock,
                  StoreState& state, StoreOptions options);
 
-  // `data` belongs to a WriteRecord, whose runs are still empty. Cancellation does not withdraw the change.
-  // With `needs_confirmation`, returns only once no damage to one block can make a recovery drop the change as torn.
-  Task<Status> submit_change(JournalRecord record, Buffer data = {}, bool needs_confirmation = false,
-                             std::function<void()> handle_durable = {});
+  // See BlockWrite.
+  struct SubmitOptions {
+    // Return only once no damage to one block can make a recovery drop the change as torn.
+    bool needs_confirmation;
+    bool is_deferrable;
+    std::function<void()> handle_durable;
+  };
+
+  // The runs of a WriteRecord are still empty. Cancellation does not withdraw the change.
+  Task<Status> submit_change(Change change, SubmitOptions options = {});
+  // Lets the deferrable changes start a commit.
+  void expedite_changes();
   // Adds `record` to a later commit, at the latest to the next confirmation.
   // Returns whether any release is waiting.
   bool defer_release(const ReleaseRecord& record);
@@ -102,6 +110,7 @@ class CommitPipeline {
   ChangeQueue waiting_changes_{state_.index, resolver_, loader_};
   // These never wait for the other changes, which may wait for them.
   std::deque<Change> maintenance_changes_;
+  std::vector<Change> deferred_changes_;  // They join waiting_changes_ before the next other change.
   std::vector<ReleaseRecord> deferred_releases_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;

@@ -177,7 +177,8 @@ class JournalReplay {
   }
 
   Task<Status> detect_torn_data(const WriteRecord& write, std::vector<DeviceWrite>& writes) {
-    if (!write.has_data()) co_return absl::OkStatus();
+    // The data of a link was durable before. Damage to it must not pass for a torn write, which drops later commits.
+    if (!write.has_data() || write.is_link) co_return absl::OkStatus();
     const Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device_, write.runs);
     FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
     for (size_t index = 0; index < write.checksums.size(); ++index) {

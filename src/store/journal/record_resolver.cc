@@ -42,6 +42,20 @@ StoredExtentList* find_previous_extents(JournalRecord& record) {
   return discard != nullptr ? &discard->previous : nullptr;
 }
 
+void RecordResolver::add_pending(const JournalRecord& record) {
+  PendingRecord& pending = pending_.emplace_back(get_record_range(record), std::holds_alternative<FlushRecord>(record));
+  const auto add_versions = [&]<typename Record>(const Record& alternative) {
+    if constexpr (std::is_same_v<Record, ReleaseRecord>) {
+      pending.range.object_id = alternative.object_id;
+      pending.released_versions = alternative.versions;
+    } else if constexpr (requires { alternative.watermark; }) {
+      if (alternative.is_reversible) pending.reversible_version = alternative.version;
+      pending.released_versions = get_committed_versions(alternative.watermark);
+    }
+  };
+  std::visit(add_versions, record);
+}
+
 void RecordResolver::attach_changes(std::span<const Change> changes) {
   for (auto pending = pending_.end() - changes.size(); const Change& change : changes) {
     pending++->record = &change.record;
@@ -57,6 +71,22 @@ bool RecordResolver::has_pending_leaf_change(ObjectRange range) const {
   return std::ranges::any_of(pending_, [&](const PendingRecord& pending) {
     return pending.range.overlaps(range) &&
            (pending.record == nullptr || std::holds_alternative<ClearRecord>(*pending.record) || pending.is_flush);
+  });
+}
+
+bool RecordResolver::may_free_source(ObjectId object_id, VersionedRange source) const {
+  // The reversible writes that retain the source, or will.
+  absl::InlinedVector<Version, 4> versions;
+  for (const UndoEntry& entry : index_.get_object(object_id).undo_log.get_entries()) {
+    if (entry.version >= source.version && entry.blocks.overlaps(source.blocks)) versions.push_back(entry.version);
+  }
+  return std::ranges::any_of(pending_, [&](const PendingRecord& pending) {
+    if (pending.range.object_id != object_id || pending.is_flush) return false;
+    if (pending.range.blocks.overlaps(source.blocks)) {
+      if (pending.reversible_version == Version{}) return true;
+      versions.push_back(pending.reversible_version);
+    }
+    return std::ranges::any_of(versions, [&](Version version) { return pending.released_versions.contains(version); });
   });
 }
 
@@ -99,7 +129,7 @@ std::optional<ClearRecord> RecordResolver::find_clear_prefix(const JournalRecord
     return clear.deletes_object ? clear : clear_leading_leaves(*discard, clear);
   }
   const auto* write = std::get_if<WriteRecord>(&record);
-  if (write == nullptr || write->has_data()) return std::nullopt;
+  if (write == nullptr || write->has_data() || write->is_link) return std::nullopt;
   return clear_leading_leaves(
       *write, {write->object_id, {}, write->version, write->watermark, /*deletes_object=*/false, write->is_reversible});
 }

@@ -20,9 +20,7 @@ class RecordResolver {
   explicit RecordResolver(const BlockIndex& index) : index_(index) {}
 
   // Adds a record of the commit that is being assembled. Its addresses are not yet known.
-  void add_pending(const JournalRecord& record) {
-    pending_.push_back({get_record_range(record), std::holds_alternative<FlushRecord>(record)});
-  }
+  void add_pending(const JournalRecord& record);
   // Completes the latest pending records, which are those of `changes`. They must stay until remove_pending().
   void attach_changes(std::span<const Change> changes);
   // Removes the oldest records.
@@ -31,6 +29,8 @@ class RecordResolver {
   [[nodiscard]] bool has_pending_extent_change(ObjectRange range) const;
   // Whether a pending record moves the leaf boundaries in `range`, other than by adding some.
   [[nodiscard]] bool has_pending_leaf_change(ObjectRange range) const;
+  // Whether a pending record may free the device blocks of `source`, which the object has or retains.
+  [[nodiscard]] bool may_free_source(ObjectId object_id, VersionedRange source) const;
   // Returns the extents of `range`, which must be loaded. Their checksums are valid until the index
   // changes. Returns nullopt if they depend on the commit that is being assembled.
   [[nodiscard]] std::optional<StoredExtentList> list_extents(ObjectRange range) const;
@@ -40,7 +40,9 @@ class RecordResolver {
  private:
   struct PendingRecord {
     ObjectRange range;
-    bool is_flush;  // It changes no extent.
+    bool is_flush;               // It changes no extent.
+    Version reversible_version;  // Zero unless the record retains what it replaces.
+    VersionRange released_versions{{}, {}};
     const JournalRecord* record = nullptr;
   };
 

@@ -102,11 +102,15 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
     return store_.list_reversible_writes(object_id);
   }
+  void expedite_writes() override { store_.expedite_writes(); }
   bool release_versions(ObjectId object_id, VersionRange versions) override {
     return store_.release_versions(object_id, versions);
   }
   Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
     return store_.read_digest(object_id, blocks);
+  }
+  Task<Result<uint64_t>> count_data_bytes(ObjectId object_id, BlockRange blocks) override {
+    return store_.count_data_bytes(object_id, blocks);
   }
   store::ObjectSummary get_summary(ObjectId object_id) const override { return store_.get_summary(object_id); }
   Version get_watermark(ObjectId object_id) const override { return store_.get_watermark(object_id); }

@@ -89,6 +89,7 @@ class ModelStore final : public Store {
   Task<Result<BlockData>> read_blocks(ObjectId, BlockRange) override { std::abort(); }
   Task<Result<ExtentList>> read_extents(ObjectId, BlockRange, VersionRange, size_t) override { std::abort(); }
   Task<Result<uint64_t>> read_digest(ObjectId, BlockRange) override { std::abort(); }
+  Task<Result<uint64_t>> count_data_bytes(ObjectId, BlockRange) override { std::abort(); }
   [[nodiscard]] store::ObjectSummary get_summary(ObjectId) const override { std::abort(); }
   [[nodiscard]] Version get_watermark(ObjectId) const override { std::abort(); }
   [[nodiscard]] std::vector<VersionedRange> list_reversible_writes(ObjectId) const override { std::abort(); }

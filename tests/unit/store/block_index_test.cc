@@ -88,7 +88,7 @@ class IndexTester {
     ExtentSummary summary;
     for (uint64_t index = range.begin; index < range.end; ++index) {
       if (model_[index].version > after) expected[index] = model_[index];
-      summary += ExtentSummary::from_extent({{index, index + 1}, model_[index].version});
+      summary += ExtentSummary::from_extent({{index, index + 1}, model_[index].version, model_[index].address});
     }
     std::vector<Block> actual(model_.size());
     const auto store_blocks = [&](const StoredExtent& extent) {

@@ -282,9 +282,8 @@ bool keeps_copies_after_sync(const proto::ShardConfig& config) {
   const MemberSet survivors = quorum.get_all() & ~quorum.select_by_disk_state(ShardMember::REMOVED);
   const MemberSet next_replicas = quorum.get_next_replicas();
   const size_t next_rack_count = quorum.count_racks(next_replicas);
-  // A leaving replica may have restarted in a further rack that `config` does not show yet.
-  if (next_rack_count < next_replicas.count() && (quorum.get_replicas() & survivors & ~next_replicas).any())
-    return false;
+  // Any other member may have restarted in a further rack that `config` does not show yet.
+  if (next_rack_count < next_replicas.count() && (survivors & ~next_replicas).any()) return false;
   return next_rack_count >= std::min(quorum.count_racks(survivors), get_required_copies(config));
 }
 

@@ -80,7 +80,7 @@ proto::ShardConfig cancel_move(proto::ShardConfig config);
 // Whether the config has changed since the last complete_sync(). True during a move.
 bool is_sync_pending(const proto::ShardConfig& config);
 // False if the shard is short of replicas, and a convergence would free the copies of a member in a further rack.
-// Also false if a move would release a replica that is not REMOVED, while two next replicas share a rack.
+// Also false if two next replicas share a rack, and the shard has another member that is not REMOVED.
 bool keeps_copies_after_sync(const proto::ShardConfig& config);
 // Whether a sync is pending, every replica (during a move, every next replica) has synchronized under `config`, and
 // keeps_copies_after_sync().

@@ -58,9 +58,6 @@ else()
                 late_volumes declarations old_disks restored_hosts full_disks mistaken_removals connections)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
-  # The README lists this. A change of the code can make a seed draw another scenario.
-  add_test(NAME known_issue_standby_discards_a_copy COMMAND fedpool_simulate --first-seed 70004902 --seed-count 1
-                                                            --expected-failure 70004902 "discarded copy")
   add_planted_bug_test(
     none ""
     acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery

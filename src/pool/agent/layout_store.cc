@@ -84,6 +84,7 @@ void LayoutStore::convert_legacy_catalog(PoolId pool_id) {
   auto catalog = load_message<proto::PoolLayout>(key);
   for (proto::VolumeLayout& volume : *catalog.mutable_volumes())
     volume = load_volume(pool_id, VolumeId{volume.volume_id()});
+  catalog.set_revocation_revision(catalog.revision());
   // A catalog without one of its volumes would declare that volume deleted.
   if (catalog.revision() > 0 && std::ranges::all_of(catalog.volumes(), &proto::VolumeLayout::segments_size))
     save_catalog(std::move(catalog));

@@ -74,6 +74,11 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
                                           command.base_revision(), snapshot_.revision()));
   }
   snapshot_.set_revision(snapshot_.revision() + command.skipped_revision_count() + 1);
+  const bool has_volume_change = !command.volumes().empty() || !command.deleted_volume_ids().empty();
+  if (has_volume_change || command.has_header()) {
+    snapshot_.set_catalog_revision(snapshot_.revision());
+    snapshot_.set_layout_revision(snapshot_.revision());
+  }
   if (command.has_header()) {
     *snapshot_.mutable_header() = command.header();
     extract_header_credentials();
@@ -88,12 +93,7 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
     object_counts_.resize(snapshot_.shards_size());
   }
   for (const proto::ShardRecord& shard : command.shards()) apply_shard(shard);
-  const bool has_volume_change = !command.volumes().empty() || !command.deleted_volume_ids().empty();
   if (has_volume_change) apply_volumes(command);
-  if (has_volume_change || command.has_header()) {
-    snapshot_.set_catalog_revision(snapshot_.revision());
-    snapshot_.set_layout_revision(snapshot_.revision());
-  }
   // The members may have applied the lost commits.
   if (command.skipped_revision_count() > 0) catalog_change_base_ = snapshot_.revision();
   for (const proto::GatewaySession& session : command.gateway_sessions()) {
@@ -149,6 +149,7 @@ void ReplicatedState::extract_header_credentials() {
   std::sort(credentials.pointer_begin(), credentials.pointer_end(),
             [](const auto* first, const auto* second) { return first->identity() < second->identity(); });
   for (const proto::PoolCredential& credential : credentials) catalog_bytes_ += get_entry_bytes(credential);
+  snapshot_.set_revocation_revision(snapshot_.catalog_revision());  // The list may omit an earlier credential.
   catalog_change_base_ = std::max(catalog_change_base_, snapshot_.revision());
 }
 

@@ -43,5 +43,20 @@ TEST(LegacyCredentials, AreKeptByLaterHeadersAndRevokedByLegacyOnes) {
   EXPECT_EQ(state.get_catalog_bytes(), 0);
 }
 
+// A gateway accepts a key only from a layout with at least the revocation_revision that it has seen.
+TEST(LegacyCredentials, MayHaveBeenRevokedByTheLastChangeOfTheCatalog) {
+  proto::PoolSnapshot snapshot;
+  *snapshot.mutable_header() = make_legacy_header({"db+a"});
+  snapshot.set_catalog_revision(7);
+  snapshot.set_layout_revision(8);
+  snapshot.set_revision(9);
+  ReplicatedState state(snapshot);
+  EXPECT_EQ(state.make_layout().revocation_revision(), 7);
+  apply_header(state, make_legacy_header({}));
+  EXPECT_EQ(state.make_layout().revocation_revision(), 10);
+  apply_header(state, state.get_header());
+  EXPECT_EQ(ReplicatedState(state.get_snapshot()).make_layout().revocation_revision(), 10);
+}
+
 }  // namespace
 }  // namespace fedpool::pool

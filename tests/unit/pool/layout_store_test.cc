@@ -107,6 +107,7 @@ TEST_F(StoredCatalog, LegacyCatalogKeepsExactlyItsListedVolumes) {
   ASSERT_OK(simulation.run_task(metadata.commit_metadata({{prefix + "volume_catalog", catalog.SerializeAsString()}})));
   proto::PoolLayout expected = make_catalog(1, 1, 3);
   expected.set_next_volume_id(3000);
+  expected.set_revocation_revision(catalog.revision());
   layouts.convert_legacy_catalog(kPoolId);
   check_each_crash(
       [&](const proto::PoolLayout& loaded) { EXPECT_EQ(loaded.SerializeAsString(), expected.SerializeAsString()); });

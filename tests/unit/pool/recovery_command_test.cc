@@ -42,5 +42,11 @@ TEST(RecoveryCommand, KeepsThePreviousTargetInARecreatedGroup) {
   EXPECT_EQ(state.make_layout().previous_target().capacity_bytes(), kMiB / 2);
 }
 
+TEST(RecoveryCommand, OutdatesTheCredentialsOfEveryEarlierLayout) {
+  ReplicatedState state;
+  ASSERT_OK(state.apply_command(make_recovery_command(state, make_layout({{1, 1}}))));
+  EXPECT_EQ(state.make_layout().revocation_revision(), state.make_catalog().revision());
+}
+
 }  // namespace
 }  // namespace fedpool::pool

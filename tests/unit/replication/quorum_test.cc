@@ -169,6 +169,23 @@ TEST(ConfigTransitions, MoveReleasesNoReplicaWhileNextReplicasShareARack) {
   EXPECT_TRUE(can_complete_sync(moving, get_synced_number));
 }
 
+// So may a standby, a former standby, or the destination of a cancelled move.
+TEST(ConfigTransitions, ConvergenceFreesNoCopyWhileReplicasShareARack) {
+  proto::ShardConfig config = make_config(3, 0);
+  const std::string rack = config.replicas(0).server().rack();
+  config.mutable_replicas(1)->mutable_server()->set_rack(rack);
+  EXPECT_TRUE(keeps_copies_after_sync(config));
+  MemberList added = make_members(10, 1);
+  added.front().mutable_server()->set_rack(rack);
+  const GrantId added_id{added.front().grant_id()};
+  const proto::ShardConfig with_standby = set_standbys(config, added);
+  for (const proto::ShardConfig& changed :
+       {with_standby, set_standbys(with_standby, {}), cancel_move(begin_move(config, added))}) {
+    EXPECT_FALSE(keeps_copies_after_sync(changed)) << changed.DebugString();
+    EXPECT_TRUE(keeps_copies_after_sync(record_disk_state(changed, added_id, proto::ShardMember::REMOVED)));
+  }
+}
+
 TEST(ConfigTransitions, LossOfEveryReplicaIsAcceptedOnlyWithANewReplica) {
   proto::ShardConfig config = make_config(2, 1);
   for (const GrantId grant_id : {GrantId{1}, GrantId{2}}) {

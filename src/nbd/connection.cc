@@ -8,39 +8,36 @@
 #include "runtime/tls_stream.h"
 
 namespace fedpool::nbd {
-namespace {
-
-constexpr Duration kOrphanPollInterval = 1ms;
-
-}  // namespace
 
 Task<> ExportPosition::wait_before_first_request() {
-  co_await wait_for_earlier_connections(&Transmission::handle_later_connection);
+  while (!try_follow_earlier_connections(&Transmission::handle_later_connection)) {
+    co_await sleep_for(context_.runtime, kOrphanPollInterval);
+  }
   is_serving_ = true;
 }
 
-// The earlier connections may themselves still wait here.
-Task<> ExportPosition::wait_for_earlier_connections(void (Transmission::*notify)()) {
-  const auto get_earlier_positions = [&] {
-    return std::ranges::subrange(context_.positions_by_export.lower_bound(entry_->first), entry_);
-  };
-  const auto must_precede = [](const auto& entry) {
+Task<> ExportPosition::wait_before_first_read() {
+  while (!try_begin_reads()) co_await sleep_for(context_.runtime, kOrphanPollInterval);
+}
+
+// The earlier connections may themselves still wait.
+bool ExportPosition::try_follow_earlier_connections(void (Transmission::*notify)()) {
+  const std::ranges::subrange earlier_positions(context_.positions_by_export.lower_bound(entry_->first), entry_);
+  const bool must_wait = std::ranges::any_of(earlier_positions, [](const auto& entry) {
     const ExportPosition& earlier = *entry.second;
     return !earlier.is_serving_ ||
            (earlier.transmission_ != nullptr && earlier.transmission_->has_orphaned_requests() &&
             !FEDPOOL_PLANTED_BUG("nbd.overtake_closed_connection"));
-  };
-  while (std::ranges::any_of(get_earlier_positions(), must_precede)) {
-    for (const auto& [name, earlier] : get_earlier_positions()) {
-      if (transmission_ != nullptr && earlier->is_serving_ && earlier->transmission_ != nullptr) {
-        transmission_->inherit_progress(*earlier->transmission_);
-      }
+  });
+  for (const auto& [name, earlier] : earlier_positions) {
+    if (earlier->transmission_ == nullptr) continue;
+    if (!must_wait) {
+      std::invoke(notify, *earlier->transmission_);
+    } else if (transmission_ != nullptr && earlier->is_serving_) {
+      transmission_->inherit_progress(*earlier->transmission_);
     }
-    co_await sleep_for(context_.runtime, kOrphanPollInterval);
   }
-  for (const auto& [name, earlier] : get_earlier_positions()) {
-    if (earlier->transmission_ != nullptr) std::invoke(notify, *earlier->transmission_);
-  }
+  return !must_wait;
 }
 
 Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
@@ -122,7 +119,7 @@ Task<> Connection::run_transmission(Attachment attachment) {
   co_await attachment.volume->wait_for_attachment_report();
   position.set_transmission(*transmission_);
   co_await position.wait_before_first_request();
-  co_await transmission_->serve_requests([&] { return position.wait_before_first_read(); });
+  co_await transmission_->serve_requests([&] { return position.try_begin_reads(); });
 }
 
 Task<Result<std::shared_ptr<client::Volume>>> Connection::reopen_volume(const Attachment& attachment) {

@@ -30,11 +30,12 @@ class ExportPosition final : public ConnectionPosition {
   // For an NBD connection, before wait_before_first_request().
   void set_transmission(Transmission& transmission) { transmission_ = &transmission; }
   Task<> wait_before_first_request() override;
-  Task<> wait_before_first_read() override { return wait_for_earlier_connections(&Transmission::handle_later_read); }
+  Task<> wait_before_first_read() override;
+  bool try_begin_reads() { return try_follow_earlier_connections(&Transmission::handle_later_read); }
 
  private:
-  // Then calls `notify` on each of them.
-  Task<> wait_for_earlier_connections(void (Transmission::*notify)());
+  // Returns whether no earlier connection must precede this one, and then calls `notify` on each of them.
+  bool try_follow_earlier_connections(void (Transmission::*notify)());
 
   ListenerContext& context_;
   decltype(ListenerContext::positions_by_export)::iterator entry_;

@@ -70,8 +70,8 @@ Transmission::Transmission(Scheduler& scheduler, Channel& channel, const Attachm
   poll_timer_.start_after(kIdlePollInterval);
 }
 
-Task<> Transmission::serve_requests(std::function<Task<>()> prepare_first_read) {
-  co_await read_requests(std::move(prepare_first_read));
+Task<> Transmission::serve_requests(std::function<bool()> try_begin_reads) {
+  co_await read_requests(std::move(try_begin_reads));
   if (state_ == State::kFinishing) co_await finish_requests();
   requests_.cancel_all();
 }
@@ -233,7 +233,7 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
 }
 
 // Requests that are already buffered are started without a suspension or a nested coroutine.
-Task<> Transmission::read_requests(std::function<Task<>()> prepare_first_read) {
+Task<> Transmission::read_requests(std::function<bool()> try_begin_reads) {
   ByteQueue& input = channel_.get_input();
   while (state_ == State::kReading) {
     is_awaiting_header_ = true;
@@ -247,8 +247,13 @@ Task<> Transmission::read_requests(std::function<Task<>()> prepare_first_read) {
       has_disconnect_request_ = true;
       co_return set_state(State::kFinishing);
     }
-    if (prepare_first_read && (request.command == kCommandRead || request.command == kCommandBlockStatus)) {
-      co_await std::exchange(prepare_first_read, nullptr)();
+    if (try_begin_reads && (request.command == kCommandRead || request.command == kCommandBlockStatus)) {
+      // The earlier connections may wait for a write of this one, and that write in wait_for_final_input().
+      while (state_ == State::kReading && !try_begin_reads()) {
+        co_await sleep_for(scheduler_, kOrphanPollInterval);
+        if (check_peer_closed()) co_await inspect_final_input(request, 0);
+      }
+      try_begin_reads = nullptr;
     }
     const ErrorCode error = executor_.validate_request(request);
     if (error == kSuccess && request.command == kCommandBlockStatus &&

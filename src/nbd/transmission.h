@@ -8,6 +8,9 @@
 
 namespace fedpool::nbd {
 
+// While a connection waits for the requests of earlier ones.
+inline constexpr Duration kOrphanPollInterval = 1ms;
+
 // The request loop of an attached connection: reads requests within the in-flight bounds and runs them concurrently.
 //
 // A client that has closed the connection may have resent its writes elsewhere, so they must not take effect late.
@@ -18,8 +21,8 @@ class Transmission final : private client::RequestOrigin {
                Usage& pool_usage);
 
   // Returns when the connection is to be closed. Destruction then cancels the remaining requests.
-  // `prepare_first_read()` is awaited before the first read or block status request starts.
-  Task<> serve_requests(std::function<Task<>()> prepare_first_read);
+  // `try_begin_reads()` is polled before the first read or block status request starts, until it returns true.
+  Task<> serve_requests(std::function<bool()> try_begin_reads);
   // Makes serve_requests() return once the requests whose header has been read are answered.
   void stop_reading();
   // Whether the client has closed the connection, but some of its requests may still take effect.
@@ -56,7 +59,7 @@ class Transmission final : private client::RequestOrigin {
   // Whether `request` may start and add `byte_count` to the memory in use. True on an idle connection.
   [[nodiscard]] bool can_admit(const Request& request, uint64_t byte_count);
   Task<> wait_for_admission(const Request& request, uint64_t byte_count, uint64_t unread_payload_bytes);
-  Task<> read_requests(std::function<Task<>()> prepare_first_read);
+  Task<> read_requests(std::function<bool()> try_begin_reads);
   // Starts the parts of `request` one by one. Returns false if no further request is to be read.
   Task<bool> split_request(Request request);
   [[nodiscard]] bool has_part_backlog() const;

@@ -100,6 +100,22 @@ TEST_F(ClosedConnectionTest, FirstReadWaitsForWritesWhoseCloseArrivedAfterTheHan
   EXPECT_EQ(client.receive_bytes(1), "x");
 }
 
+// A write that waits for the end of the input holds its epoch, which the earlier connection's write may need.
+TEST_F(ClosedConnectionTest, CloseCancelsWritesWhileTheFirstReadWaits) {
+  volume.write_latency = 5s;
+  TestClient& earlier = attach_client();
+  TestClient& later = attach_client();
+  send_write_and_close(earlier, 0);
+  later.send_request(kCommandWrite, 1, 1);
+  later.send_request(kCommandRead, 0, 1);
+  simulation.advance_time(5ms);
+  later.stream.reset();
+  simulation.advance_time(10ms);
+  EXPECT_EQ(server->get_connection_count(), 1);
+  simulation.advance_time(1min);
+  EXPECT_EQ(volume.content.substr(0, 2), std::string("x\0", 2));
+}
+
 TEST_F(ClosedConnectionTest, TlsWriteBeforeDisconnectRequestAndCloseIsApplied) {
   volume.write_latency = 1s;
   send_write_and_close(attach_tls_client(), 0);

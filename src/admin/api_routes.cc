@@ -260,6 +260,10 @@ Reply get_server_metrics(const ApiCall& call) {
                                  [](const auto& servers) { return make_metrics_response(format_metrics(servers)); });
 }
 
+Reply get_gateway_stages(const ApiCall& call) { co_return make_json_response(make_json(call.stages)); }
+
+Reply get_gateway_metrics(const ApiCall& call) { co_return make_metrics_response(format_metrics(call.stages)); }
+
 }  // namespace
 
 std::span<const ApiRoute> get_api_routes() {
@@ -330,7 +334,9 @@ std::span<const ApiRoute> get_api_routes() {
       {"DELETE", "/api/v1/pools/{pool}/credentials/{label}", revoke_credential},
       {"PUT", "/api/v1/gateways/{gateway}/credential", issue_gateway_credential},
       {"DELETE", "/api/v1/gateways/{gateway}/credential", revoke_gateway},
+      {"GET", "/api/v1/gateway/stages", get_gateway_stages},
       {"GET", "/metrics", get_cluster_metrics},
+      {"GET", "/metrics/gateway", get_gateway_metrics},
       {"GET", "/metrics/servers", get_server_metrics}};
   return kRoutes;
 }

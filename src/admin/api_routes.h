@@ -6,6 +6,7 @@
 #include "admin/http_server.h"
 #include "admin/page.h"
 #include "admin/status_cache.h"
+#include "traffic/stage_totals.h"
 
 namespace fedpool::admin {
 
@@ -14,6 +15,7 @@ struct ApiCall {
   AdminClient& admin;
   StatusCache& cache;
   const rpc::ClusterSecret& secret;
+  const traffic::GatewayStages& stages;
   // The path segments that the route has in braces, in order.
   std::vector<std::string> names;
   // The fields of the body. Those that end in "_ms" are converted to microseconds.

@@ -167,7 +167,8 @@ std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret
 }  // namespace
 
 Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, const rpc::ClusterSecret& secret,
-                                       HttpRequest request, const rpc::SecretKey* previous_key) {
+                                       HttpRequest request, const rpc::SecretKey* previous_key,
+                                       traffic::GatewayStages stages) {
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   const auto& [path, query] = target;
   if (const auto file = find_static_file(path); file && request.method == "GET") co_return *file;
@@ -179,7 +180,8 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, c
     const std::optional<std::vector<std::string>> names = match_path(route, segments);
     if (names) allowed_methods.push_back(route.method);
     if (!names || route.method != request.method) continue;
-    Result<HttpResponse> response = co_await call_route(route, {admin, cache, secret, *names}, query, request.body);
+    Result<HttpResponse> response =
+        co_await call_route(route, {admin, cache, secret, stages, *names}, query, request.body);
     if (!response.ok())
       co_return make_error_response(get_http_status_code(response.status()), replace_flag_names(response.status()));
     co_return *std::move(response);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "admin/admin_client.h"
+#include "traffic/stage_totals.h"
 
 namespace fedpool::admin {
 
@@ -31,6 +32,7 @@ Json make_json(const ClusterStatus& status);
 // Lists only `pools`, but counts all pools of `status`.
 Json make_json(const ClusterStatus& status, std::span<const proto::PoolStatus> pools, PoolDetail detail);
 Json make_json(const proto::RecoveryPlan& plan);
+Json make_json(const traffic::GatewayStages& stages);
 inline Json make_json(const std::string& text) { return text; }
 
 template <typename Element>

@@ -128,7 +128,26 @@ void add_server_metrics(MetricSet& metrics, const proto::ServerRecord& record, b
                      offer.longest_step_cpu_ms() / 1e3);
 }
 
+void add_stage_metrics(MetricSet& metrics, const Labels& labels, const traffic::StageHistogram::Buckets& buckets) {
+  traffic::StageTotals totals;
+  for (const traffic::StageTotals& bucket : buckets) totals.add_totals(bucket);
+  metrics.add_sample("gateway_requests_total", "Tenant requests of this gateway.", labels, totals.request_count);
+  for (size_t index = 0; index < totals.times.size(); ++index) {
+    metrics.add_sample("gateway_request_stage_seconds_total", "Latency of those requests, by stage.",
+                       {labels[0], labels[1], {"stage", traffic::kStageNames[index]}}, to_seconds(totals.times[index]));
+  }
+}
+
 }  // namespace
+
+std::string format_metrics(const traffic::GatewayStages& stages) {
+  MetricSet metrics;
+  for (const auto& [pool_name, histogram] : stages.get_histograms()) {
+    add_stage_metrics(metrics, {{"pool", pool_name}, {"type", "read"}}, histogram.reads);
+    add_stage_metrics(metrics, {{"pool", pool_name}, {"type", "write"}}, histogram.writes);
+  }
+  return metrics.serialize_text();
+}
 
 std::string format_metrics(const ClusterStatus& status, Duration age) {
   MetricSet metrics;

@@ -27,13 +27,13 @@ using Mailbox = ThreadMailbox<std::variant<nbd::TransferredConnection, vhost::So
 
 constexpr Duration kShutdownTimeout = 5s;
 
-Task<Status> serve_http(Session session) {
+Task<Status> serve_http(Session session, const traffic::GatewayStages& stages) {
   membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
   admin::PreviousCredential previous_credential(session.runtime, fleet, session.secret);
   admin::StatusCache cache(session.runtime, session.admin);
   admin::HttpServer server(session.runtime, [&](admin::HttpRequest request) {
     return admin::handle_http_request(session.admin, cache, session.secret, std::move(request),
-                                      previous_credential.find_key());
+                                      previous_credential.find_key(), stages);
   });
   const Address address = session.arguments.get_text("--http-listen");
   FEDPOOL_CO_RETURN_IF_ERROR(server.listen(address));
@@ -62,6 +62,7 @@ rpc::PeerIdentity make_gateway_identity(const Arguments& arguments) {
 // With the known servers, all that the threads share. Otherwise each is a gateway of its own to the cluster.
 struct PoolLimits {
   client::BudgetRegistry budgets;
+  traffic::GatewayStages stages;
   SharedRegistry<std::string, nbd::Usage> usage_by_pool;
   std::shared_ptr<nbd::Usage> gateway_usage = std::make_shared<nbd::Usage>();
 };
@@ -80,9 +81,10 @@ struct VolumeService {
   VolumeService(const Session& session, const PoolLimits& limits, nbd::RouteFunction route_export = nullptr)
       : runtime(session.runtime),
         directory(runtime, session.endpoint, session.arguments.get_items("--join")),
-        catalog(client::make_volume_catalog(
-            runtime, session.endpoint, directory,
-            {.budgets = limits.budgets, .requires_volume_id = session.arguments.is_enabled("--require-volume-id")})),
+        catalog(client::make_volume_catalog(runtime, session.endpoint, directory,
+                                            {.budgets = limits.budgets,
+                                             .requires_volume_id = session.arguments.is_enabled("--require-volume-id"),
+                                             .stages = limits.stages})),
         nbd_server(nbd::create_server(runtime, *catalog,
                                       make_server_options(session.arguments, limits, std::move(route_export)))),
         vhost_server(std::make_unique<vhost::Server>(runtime, *catalog, *nbd_server,
@@ -179,8 +181,8 @@ Task<Status> serve_volumes(Session session) {
   }
   // HTTP has its own thread, so that a listing of a large fleet does not delay block I/O.
   if (arguments.contains("--http-listen")) {
-    threads.push_back(
-        start_thread(session, serve_http, {.name = arguments.get_text("--name"), .is_gateway_api = true}));
+    threads.push_back(start_thread(session, [&limits](Session own) { return serve_http(own, limits.stages); },
+                                   {.name = arguments.get_text("--name"), .is_gateway_api = true}));
   } else {
     notify_service_manager("READY=1");
   }

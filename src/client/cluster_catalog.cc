@@ -31,6 +31,7 @@ class ClusterCatalog final : public VolumeCatalog {
         directory_(directory),
         request_timeout_(options.request_timeout),
         requires_volume_id_(options.requires_volume_id) {
+    gateway_.stages = std::move(options.stages);
     gateway_.locate_server = std::bind_front(&ClusterCatalog::locate_server, this);
     tasks_.spawn(evict_unused_sessions());
   }

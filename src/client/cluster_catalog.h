@@ -7,6 +7,7 @@
 #include "directory/directory_client.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
+#include "traffic/stage_totals.h"
 
 namespace fedpool::client {
 
@@ -20,6 +21,7 @@ struct CatalogOptions {
   // clients that follow the manual use POOL/VOLUME. Turn it on where volume names are reused, and clients reconnect by
   // themselves (journal/deletion-and-names.md).
   bool requires_volume_id = false;
+  traffic::GatewayStages stages;  // Receives the stage times of each pool about once a second.
 };
 
 // Returns a gateway's access to the cluster's volumes. It becomes the frame handler of `endpoint`. The referenced

@@ -373,9 +373,9 @@ Task<> Member::delete_volume(VolumeId volume_id) {
 }
 
 Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks,
-                                                   Version first_skipped) {
+                                                   Version first_skipped, std::optional<TimePoint>* permit_time) {
   Result<store::BlockData> data =
-      co_await shaped_store_.read_blocks(io_class, get_view(volume_id, first_skipped), blocks);
+      co_await shaped_store_.read_blocks(io_class, get_view(volume_id, first_skipped), blocks, permit_time);
   if (data.ok() && is_standby()) {
     const auto is_handed_off = [&](const Extent& extent) { return extent.version <= get_handed_off_version(); };
     data->extents.erase(std::remove_if(data->extents.begin(), data->extents.end(), is_handed_off), data->extents.end());

@@ -208,7 +208,8 @@ class Member {
 
   // Reads the view through the shaper, and records the range for repair if it is corrupt.
   Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeId volume_id, BlockRange blocks,
-                                             Version first_skipped = kMaxVersion);
+                                             Version first_skipped = kMaxVersion,
+                                             std::optional<TimePoint>* permit_time = nullptr);
   SuspectBlocks& get_suspect_blocks() { return suspect_blocks_; }
 
   // The latest config under which this standby stored a write that a replica did not receive.

@@ -119,7 +119,22 @@ bool is_standby_nearly_full(const Member& member, const RequestHeader& header) {
          member.get_context().space.get_standby_space().is_nearly_full();
 }
 
-Task<ReplyStatus> serve_write(Member& member, Request& request) {
+// `permit_time` is when the last piece left the shaper, if any did. A store answers right after its last device
+// operation, so that is the latest one that has completed.
+ServiceTimes measure_service(const Member& member, bool is_write, TimePoint arrival_time,
+                             std::optional<TimePoint> permit_time) {
+  const TimePoint start_time = permit_time.value_or(arrival_time);
+  const Duration elapsed_time = member.get_context().runtime.get_time() - start_time;
+  Duration device_time{};
+  if (permit_time) {
+    const shaper::DeviceCounters counters = member.get_context().shaper.get_device_counters();
+    device_time = std::min(elapsed_time, is_write ? counters.latest_write_latency : counters.latest_read_latency);
+  }
+  return {to_wire_microseconds(start_time - arrival_time), to_wire_microseconds(elapsed_time - device_time),
+          to_wire_microseconds(device_time)};
+}
+
+Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<TimePoint>& permit_time) {
   const RequestHeader& header = request.header;
   if (compute_block_checksums(request.data) != request.checksums) co_return ReplyStatus::kCorrupt;
   if (member.is_in_other_rack() && (header.flags & RequestHeader::kNoCopy) == 0 &&
@@ -145,6 +160,7 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   bool may_be_stored = false;
   // The epoch is checked again under the permit, so that a fence waits only for the device and not for the queue.
   const auto write_piece = [&](BlockRange piece, shaper::Permit permit) -> Task<Status> {
+    permit_time = member.get_context().runtime.get_time();
     if (check_epoch(member, header) != ReplyStatus::kOk) co_return absl::CancelledError();
     store::BlockWrite slice = slice_write(write, piece);
     slice.handle_durable = [&] { permit.reset(); };
@@ -249,6 +265,8 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
       std::tie(request.header.version.epoch, request.header.owner_id) = std::tie(state.epoch, state.owner_id);
     }
   }
+  const TimePoint arrival_time = member->get_context().runtime.get_time();
+  std::optional<TimePoint> permit_time;
   store::BlockData blocks;
   ReplyStatus status = check_epoch(*member, header);
   if (status == ReplyStatus::kOk) status = check_resumptions(*member, header);
@@ -273,12 +291,12 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   const bool is_current = member->is_current();
   if (status == ReplyStatus::kOk) {
     if (header.type == FrameType::kWrite) {
-      status = co_await serve_write(*member, request);
+      status = co_await serve_write(*member, request, permit_time);
     } else {
       Task<Result<store::BlockData>> read =
-          header.type == FrameType::kProbe
-              ? serve_probe(*member, header)
-              : member->read_blocks(get_io_class(header), header.volume_id, header.blocks, get_first_skipped(header));
+          header.type == FrameType::kProbe ? serve_probe(*member, header)
+                                           : member->read_blocks(get_io_class(header), header.volume_id, header.blocks,
+                                                                 get_first_skipped(header), &permit_time);
       Result<store::BlockData> data = co_await read;
       status = data.ok() ? check_epoch(*member, header) : to_reply_status(data.status());
       if (status == ReplyStatus::kOk) blocks = *std::move(data);
@@ -290,7 +308,8 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
               .is_current = is_current,
               .is_standby_nearly_full = is_standby_nearly_full(*member, header),
               .request_id = header.request_id,
-              .expected_latency_ns = static_cast<uint64_t>(latency.count())},
+              .expected_latency_us = to_wire_microseconds(latency),
+              .service_times = measure_service(*member, header.type == FrameType::kWrite, arrival_time, permit_time)},
              blocks);
 }
 

@@ -31,7 +31,8 @@ uint64_t ShapedStore::get_max_piece_blocks(shaper::IoClass io_class) const {
   return shaper_.get_max_request_bytes(io_class) / kBlockBytes;
 }
 
-Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class, VolumeView view, BlockRange blocks) {
+Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class, VolumeView view, BlockRange blocks,
+                                                        std::optional<TimePoint>* permit_time) {
   const store::ObjectId object_id = view.object_id;
   Result<ExtentList> extents = co_await store_.read_extents(object_id, blocks, {}, blocks.size());
   if (!extents.ok()) co_return extents.status();
@@ -52,6 +53,7 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
   whole.extents.clear();
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await run_pieces(io_class, false, blocks, [&](BlockRange piece, shaper::Permit /*permit*/) -> Task<Status> {
+        if (permit_time != nullptr) *permit_time = scheduler_.get_time();
         Task<Result<store::BlockData>> read =
             filter ? store_.read_prior_blocks(object_id, piece, filter) : store_.read_blocks(object_id, piece);
         Result<store::BlockData> part = co_await read;

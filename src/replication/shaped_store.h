@@ -23,7 +23,9 @@ class ShapedStore {
   [[nodiscard]] uint64_t get_max_piece_blocks(shaper::IoClass io_class) const;
 
   // As BlockStore::read_blocks, but each piece is read at its own instant. Fails with kUnavailable on a full queue.
-  Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeView view, BlockRange blocks);
+  // `permit_time`, unless null, is set whenever a piece gets its permit.
+  Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeView view, BlockRange blocks,
+                                             std::optional<TimePoint>* permit_time = nullptr);
 
   // Awaits `operation(piece, permit)`, a Task<Status>, for each piece of `blocks`. Returns the first failure.
   template <typename Operation>

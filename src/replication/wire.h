@@ -66,6 +66,13 @@ struct RequestHeader {
   BlockRange blocks;
 };
 
+// How a member has spent the time from the arrival of a request to its reply.
+struct ServiceTimes {
+  uint32_t queue_us = 0;   // Until the shaper admitted the last piece.
+  uint32_t store_us = 0;   // The rest.
+  uint32_t device_us = 0;  // Of the last device operation.
+};
+
 // `extent_count` WireExtent values follow this header, and then the payload's block checksums.
 struct ReplyHeader {
   FrameType type = FrameType::kReply;
@@ -74,8 +81,14 @@ struct ReplyHeader {
   uint8_t is_standby_nearly_full = 0;
   uint32_t extent_count = 0;
   uint64_t request_id = 0;
-  uint64_t expected_latency_ns = 0;
+  uint32_t expected_latency_us = 0;
+  ServiceTimes service_times;
 };
+
+// Saturates at 71 minutes.
+inline uint32_t to_wire_microseconds(Duration duration) {
+  return std::clamp<int64_t>((duration + 500ns) / 1us, 0, UINT32_MAX);
+}
 
 struct Request {
   RequestHeader header;

@@ -34,8 +34,11 @@ constexpr Duration kProbeServiceTime = 2ms;
 class MeteredDevice::Operation {
  public:
   // `byte_count` is 0 for a sync, which has no declared cost.
-  Operation(MeteredDevice& meter, uint64_t byte_count)
-      : meter_(meter), start_time_(meter.scheduler_.get_time()), queued_time_(meter.pending_time_) {
+  Operation(MeteredDevice& meter, uint64_t byte_count, Duration& latest_latency)
+      : meter_(meter),
+        latest_latency_(latest_latency),
+        start_time_(meter.scheduler_.get_time()),
+        queued_time_(meter.pending_time_) {
     if (meter_.pending_count_++ == 0) meter_.progress_time_ = start_time_;
     if (byte_count == 0) return;
     service_time_ = meter_.profile_.get_service_time(byte_count);
@@ -52,6 +55,7 @@ class MeteredDevice::Operation {
     const TimePoint now = meter_.scheduler_.get_time();
     --meter_.pending_count_;
     meter_.progress_time_ = now;
+    latest_latency_ = now - start_time_;
     if (service_time_ == Duration::zero()) return;
     meter_.pending_time_ -= service_time_;
     meter_.declared_idle_time_ = std::min(meter_.declared_idle_time_, now + meter_.pending_time_ + kMaxDeclaredBacklog);
@@ -62,6 +66,7 @@ class MeteredDevice::Operation {
 
  private:
   MeteredDevice& meter_;
+  Duration& latest_latency_;
   TimePoint start_time_;
   Duration queued_time_;
   Duration service_time_{};
@@ -80,17 +85,17 @@ MeteredDevice::MeteredDevice(Scheduler& scheduler, Device& device, const DeviceP
       }) {}
 
 Task<Result<Buffer>> MeteredDevice::read(uint64_t offset, size_t length) {
-  const Operation operation(*this, length);
+  const Operation operation(*this, length, counters_.latest_read_latency);
   co_return co_await device_.read(offset, length);
 }
 
 Task<Status> MeteredDevice::write(uint64_t offset, Buffer data, Durability durability) {
-  const Operation operation(*this, data.size());
+  const Operation operation(*this, data.size(), counters_.latest_write_latency);
   co_return co_await device_.write(offset, std::move(data), durability);
 }
 
 Task<Status> MeteredDevice::sync() {
-  const Operation operation(*this, 0);
+  const Operation operation(*this, 0, counters_.latest_write_latency);
   co_return co_await device_.sync();
 }
 

@@ -21,6 +21,9 @@ struct DeviceCounters {
   uint64_t operation_count = 0;
   double io_units = 0;
   Duration busy_time{};  // By the declared profile.
+  // Of the operations that have completed last.
+  Duration latest_read_latency{};
+  Duration latest_write_latency{};
 };
 
 // Forwards every operation without delay, and compares the device with its declared profile.

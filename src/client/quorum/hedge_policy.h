@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "client/transport/shard_route.h"
+#include "traffic/request_trace.h"
 
 namespace fedpool::client {
 
@@ -12,7 +13,8 @@ struct RequestOptions {
   // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
   bool is_above_rate = false;
   double io_units = 1;
-  uint64_t skipped_sequence = 0;  // Unless it is 0, a read asks for what that write of the epoch has replaced.
+  uint64_t skipped_sequence = 0;           // Unless it is 0, a read asks for what that write of the epoch has replaced.
+  traffic::RequestTrace* trace = nullptr;  // Null except for the reads and writes of tenants.
 };
 
 // Decides, for one pool, which replica serves a read and when a request is also sent to another member.

@@ -15,10 +15,12 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
     : ownership_(ownership),
       waiter_(waiter),
       observer_(observer),
+      trace_(options.trace),
       header_(ownership.make_header(type)),
       first_request_id_(ownership.get_state().gateway.router.add_receiver(*this)),
       is_timed_(!options.is_above_rate && type != replication::FrameType::kProbe &&
-                blocks.size() * kBlockBytes <= kIoUnitBytes) {
+                blocks.size() * kBlockBytes <= kIoUnitBytes),
+      send_times_(ownership.get_route().get_members().size()) {
   header_.blocks = blocks;
   header_.version.sequence = options.skipped_sequence;
   if (options.skipped_sequence != 0) header_.probe_flags |= replication::RequestHeader::kPriorVersions;
@@ -45,6 +47,7 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
   }
   payload_bytes_ = std::ssize(data);
   channel.add_awaited_bytes(payload_bytes_);
+  send_times_[member_index] = ownership_.get_runtime().get_time();
   send_frame(link, member_index, checksums, data);
 }
 
@@ -91,6 +94,9 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply& reply
   if (observer_ != nullptr) observer_->observe_reply(header_.type, member_index, reply);
   const ReplyStatus status = reply.header.status;
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;
+  if (status == ReplyStatus::kOk && trace_ != nullptr) {
+    trace_->record_reply({member_index, send_times_[member_index], reply.header.service_times});
+  }
   const bool is_deferred = status == ReplyStatus::kTailTooLong;
   if (is_deferred) ownership_.reduce_tail_limit(header_.version.sequence);
   finish_request(member_index, status == ReplyStatus::kOk ? succeeded_ : is_deferred ? deferred_ : failed_);

@@ -56,6 +56,7 @@ class MemberRequests : private ReplyReceiver {
   Ownership& ownership_;
   EpochWaiter& waiter_;
   ReplyObserver* observer_;
+  traffic::RequestTrace* trace_;
   replication::RequestHeader header_;
   uint64_t first_request_id_;
   bool is_timed_;
@@ -68,6 +69,7 @@ class MemberRequests : private ReplyReceiver {
   MemberSet full_members_;
   size_t unrefused_count_ = 0;
   int64_t payload_bytes_ = 0;
+  absl::InlinedVector<TimePoint, 4> send_times_;  // By member index.
 };
 
 }  // namespace fedpool::client

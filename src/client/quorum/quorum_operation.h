@@ -39,6 +39,7 @@ class QuorumOperation : public EpochWaiter, private TimeoutQueue::Entry {
   void schedule_timeout();
   void cancel_timeout();
   void handle_step_timer();
+  void finish_trace(traffic::RequestTrace& trace);
   void resume_waiter();
 
   TimeoutQueue& timeouts_;

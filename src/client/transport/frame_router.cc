@@ -64,8 +64,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
   if (const auto channel = link_index_.find(link.get()); channel != link_index_.end()) {
     channel->second->record_reply();
     if (request_id == 0) channel->second->record_ping_reply();
-    const uint64_t latency_ns = std::min<uint64_t>(reply->header.expected_latency_ns, Duration(1h).count());
-    if (request_id != 0) channel->second->set_expected_latency(Duration(latency_ns));
+    if (request_id != 0) channel->second->set_expected_latency(reply->header.expected_latency_us * 1us);
     if ((request_id & ReplyReceiver::kPromptFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->record_request_latency(get_receiver_age(request_id));
     }

@@ -11,6 +11,7 @@
 #include "client/volume/pool_budget.h"
 #include "replication/wire.h"
 #include "runtime/runtime.h"
+#include "traffic/stage_totals.h"
 
 namespace fedpool::client {
 
@@ -89,6 +90,7 @@ struct GatewayContext {
   rpc::Endpoint& endpoint;
   FrameRouter router;
   BudgetRegistry budgets;
+  traffic::GatewayStages stages;
   uint64_t gateway_id = runtime.get_random().draw_id<uint64_t>();
   uint64_t fence_count = 0;
   // By gateway_id: when this gateway last deposed another one that had not handed over in time.

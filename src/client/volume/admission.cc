@@ -16,7 +16,7 @@ Admission::Admission(VolumeRequest& request, uint32_t shard_index, double io_uni
       pool_(request.pool),
       shard_index_(shard_index),
       timeout_(request.timeout),
-      options_{.io_units = io_units} {
+      options_{.io_units = io_units, .trace = &trace_} {
   request.io_units += io_units;
 }
 
@@ -61,6 +61,7 @@ std::optional<Task<>> Admission::run_stage() {
 }
 
 Task<> Admission::wait_for_session() {
+  const traffic::StageScope scope(&trace_, traffic::Stage::kFailover);
   const TimePoint deadline = get_time() + timeout_;
   const Result<ShardSession*> session = co_await request_.sessions.open_session(shard_index_, deadline);
   status_ = session.status();
@@ -69,16 +70,19 @@ Task<> Admission::wait_for_session() {
 }
 
 Task<> Admission::wait_for_write_quorum() {
+  const traffic::StageScope scope(&trace_, traffic::Stage::kFailover);
   const TimePoint deadline = get_time() + timeout_;
   status_ = co_await session_->queue_for_write_quorum(deadline);
   timeout_ = deadline - get_time();
 }
 
 Task<> Admission::wait_for_budget() {
+  const traffic::StageScope scope(&trace_, traffic::Stage::kBudget);
   ticket_.emplace(co_await pool_.get_budget().admit_request(options_.io_units, is_write(), request_.payload_bytes));
 }
 
 Task<> Admission::wait_for_bulk_window() {
+  const traffic::StageScope scope(&trace_, traffic::Stage::kLink);
   const double byte_count = options_.io_units * kIoUnitBytes;
   if (is_write()) {
     permit_ = co_await pool_.get_bulk_window(true).acquire_permit(byte_count * pool_.get_layout().target().copies());

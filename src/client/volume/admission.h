@@ -35,6 +35,8 @@ struct VolumeRequest : PoolSession::PendingRequest {
 class Admission {
  public:
   Admission(VolumeRequest& request, uint32_t shard_index, double io_units);
+  // The piece that ends last is the critical path of the request.
+  ~Admission() { request_.path = trace_.get_path(); }
 
   // Passes the stages that need no wait. Returns the next wait, or nullopt once the piece is admitted or has failed.
   std::optional<Task<>> advance_stage();
@@ -65,6 +67,7 @@ class Admission {
   Duration timeout_;               // What remains of the request's timeout.
   ShardSession* session_ = nullptr;
   Status status_;
+  traffic::RequestTrace trace_{pool_.get_runtime()};
   RequestOptions options_;
   std::optional<PoolBudget::Ticket> ticket_;
   std::unique_ptr<BulkWindow::Permit> permit_;

@@ -98,8 +98,11 @@ Task<Result<ShardLocator*>> PoolSession::wait_for_locator(uint32_t shard_index, 
 void PoolSession::record_request(const PendingRequest& request, const Status& status) {
   const bool is_write = request.origin != nullptr;
   const TimePoint now = get_runtime().get_time();
-  reporter_.record_request({is_write, request.io_units, request.get_latency(),
-                            !budget_.was_exceeded_since(request.start_time),
+  const Duration latency = request.get_latency();
+  traffic::RequestPath path = request.path;
+  path.set_latency(latency);
+  stages_.add_request(is_write, latency, path.times);
+  reporter_.record_request({is_write, request.io_units, latency, !budget_.was_exceeded_since(request.start_time),
                             !status.ok() && !absl::IsNotFound(status)});
   if (status.ok() || now < next_error_log_time_) return;
   next_error_log_time_ = now + kErrorLogInterval;
@@ -214,6 +217,7 @@ void PoolSession::discard_unused_shards(const proto::PoolLayout& layout) {
 // A voter that is not the manager discards the report and names the manager. A relay is the last resort, because only
 // a direct link shows the manager whether a silent gateway is paused or dead.
 Task<TrafficReporter::Receipt> PoolSession::send_report(proto::ReportTrafficRequest report) {
+  context_.gateway.stages.add_histogram(layout_.name(), std::exchange(stages_, {}), get_runtime().get_time());
   report.set_pool_id(layout_.pool_id());
   report.set_gateway_id(context_.gateway.gateway_id);
   const Duration p99 = std::chrono::microseconds(layout_.target().p99_us());

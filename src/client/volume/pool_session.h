@@ -42,6 +42,7 @@ class PoolSession {
     Duration initial_confirmation_wait = origin != nullptr ? origin->get_confirmation_wait() : Duration();
     TimePoint start_time;
     double io_units = 0;
+    traffic::RequestPath path;
   };
 
   PoolSession(GatewayContext& gateway, proto::PoolLayout layout, LayoutFetcher fetch_layout);
@@ -106,6 +107,7 @@ class PoolSession {
   TimePoint next_error_log_time_ = TimePoint::min();
   Condition layout_changed_;
   TaskScope refresh_;
+  traffic::StageHistogram stages_;  // Since the last report.
   TrafficReporter reporter_;
 };
 

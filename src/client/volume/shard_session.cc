@@ -25,6 +25,12 @@ constexpr Duration kMaxLockedSilence = 10s;
 // The time for the write that follows open_epoch() to pass the budget.
 constexpr Duration kWriteArrivalDelay = 1s;
 
+template <typename Value>
+Task<Value> measure_failover(const RequestOptions& options, Task<Value> task) {
+  const traffic::StageScope scope(options.trace, traffic::Stage::kFailover);
+  co_return co_await task;
+}
+
 // A new admission lets the epoch be handed over in between.
 bool should_repeat_read(const Status& status) { return absl::IsCancelled(status) || absl::IsUnavailable(status); }
 
@@ -53,7 +59,8 @@ Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumR
                                                       RequestOptions options) {
   while (true) {
     const Result<EpochController::Admission> admission =
-        epochs_.can_start_request() ? epochs_.start_request() : co_await epochs_.admit_request(options.deadline);
+        epochs_.can_start_request() ? epochs_.start_request()
+                                    : co_await measure_failover(options, epochs_.admit_request(options.deadline));
     if (!admission.ok()) co_return admission.status();
     Result<BlockContents> contents = co_await read_in_epoch(*admission->ownership, blocks, mode, options);
     if (!should_repeat_read(contents.status())) co_return contents;
@@ -168,14 +175,17 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       if (!lock->is_granted())
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
-    if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(options.deadline));
+    if (!is_write_quorum_reachable()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await measure_failover(options, wait_for_write_quorum(options.deadline)));
+    }
     if (!throttle_.has_capacity()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_throttle(options.deadline));
     std::optional running_write = throttle_.start_write();
     options.deadline = throttle_.extend_deadline(options.deadline);
     Result<EpochController::Admission> admission =
         epochs_.can_start_request()
             ? epochs_.start_request()
-            : co_await epochs_.admit_request(options.deadline, /*is_write=*/true, was_proof_late);
+            : co_await measure_failover(options,
+                                        epochs_.admit_request(options.deadline, /*is_write=*/true, was_proof_late));
     if (!admission.ok()) co_return admission.status();
     std::optional<ScopedIncrement> extension;
     if (was_proof_late) extension.emplace(epochs_.extend_epoch());

@@ -62,8 +62,9 @@ def query_label(address: str, expression: str, label: str) -> set[str]:
 
 
 def test_metrics_are_well_formed_and_documented(cluster: LocalCluster) -> None:
-    cluster.create_volume("db")
-    metrics = "".join(cluster.fetch_text(path) for path in ("/metrics", "/metrics/servers"))
+    cluster.connect_volume(cluster.create_volume("db")).pread(1, 0)
+    wait_until(lambda: cluster.fetch_text("/metrics/gateway"), "the first report")
+    metrics = "".join(cluster.fetch_text(path) for path in ("/metrics", "/metrics/servers", "/metrics/gateway"))
     subprocess.run([PROMETHEUS_DIRECTORY / "promtool", "check", "metrics"], input=metrics, text=True, check=True)
     exported, documented, alerted = (
         set(re.findall(r"(fedpool_\w+?)(?:_bucket|_sum|_count)?\b", text))

@@ -139,6 +139,8 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     assert len(api.send_request("GET", "cluster")["racks"]) == 4
     assert 'fedpool_pool_target_iops{pool="db"} 400' in api.send_request("GET", "/metrics")
     assert 'server="server-7"' in api.send_request("GET", "/metrics/servers")
+    assert isinstance(api.send_request("GET", "gateway/stages"), list)
+    api.send_request("GET", "/metrics/gateway")
     api.send_request("DELETE", "pools/db", expected_status=204)
     assert api.send_request("GET", "pools") == []
 

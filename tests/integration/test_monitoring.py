@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import nbd
+
 from harness.local_cluster import LocalCluster
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
@@ -62,7 +64,10 @@ def query_label(address: str, expression: str, label: str) -> set[str]:
 
 
 def test_metrics_are_well_formed_and_documented(cluster: LocalCluster) -> None:
-    cluster.connect_volume(cluster.create_volume("db")).pread(1, 0)
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.create_volume("db"))
+    handle.pread(1, 0)
+    handle.shutdown()
     wait_until(lambda: cluster.fetch_text("/metrics/gateway"), "the first report")
     metrics = "".join(cluster.fetch_text(path) for path in ("/metrics", "/metrics/servers", "/metrics/gateway"))
     subprocess.run([PROMETHEUS_DIRECTORY / "promtool", "check", "metrics"], input=metrics, text=True, check=True)

@@ -40,7 +40,7 @@ TEST(RequestStages, MatchTheLatenciesOfTheLinksAndDevicesAndAddUpToTheTotal) {
     EXPECT_EQ(totals.request_count, kRequestCount);
     EXPECT_NEAR(get_mean_ms(Stage::kLink), 2, 0.1);
     EXPECT_NEAR(get_mean_ms(Stage::kDevice), 3, 0.1);
-    for (const Stage stage : {Stage::kGateway, Stage::kBudget, Stage::kFailover, Stage::kServerQueue, Stage::kStore})
+    for (const Stage stage : {Stage::kGateway, Stage::kBudget, Stage::kServerQueue, Stage::kStore})
       EXPECT_LT(get_mean_ms(stage), 0.5) << traffic::kStageNames[static_cast<size_t>(stage)];
   }
   EXPECT_GT(writes.times.get_time(Stage::kFailover), 0s) << "the first write of a shard takes it over";

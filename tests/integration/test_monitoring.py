@@ -66,7 +66,7 @@ def query_label(address: str, expression: str, label: str) -> set[str]:
 def test_metrics_are_well_formed_and_documented(cluster: LocalCluster) -> None:
     handle = nbd.NBD()
     handle.connect_uri(cluster.create_volume("db"))
-    handle.pread(1, 0)
+    handle.pread(4096, 0)
     handle.shutdown()
     wait_until(lambda: cluster.fetch_text("/metrics/gateway"), "the first report")
     metrics = "".join(cluster.fetch_text(path) for path in ("/metrics", "/metrics/servers", "/metrics/gateway"))

@@ -210,7 +210,8 @@ Task<> Transmission::wait_for_admission(const Request& request, uint64_t byte_co
 }
 
 template <typename Function>
-Task<> Transmission::run_request(Request request, uint64_t byte_count, Function execute) {
+Task<> Transmission::run_request(Request request, uint64_t byte_count, Function execute,
+                                 std::shared_ptr<const SplitRequest> whole) {
   const TimePoint now = scheduler_.get_time();
   if (serial_detector_.record_request(now, request_count_ > 0)) {
     scheduler_.poll_until(now + options_.serial_poll_duration);
@@ -227,7 +228,8 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
   progress_time_ = scheduler_.get_time();
   if (&running_requests_.front() == &running) head_change_time_ = progress_time_;
   running.unlink();
-  if (has_disconnect_request_) extend_grace_periods(progress_time_);
+  const bool is_answered = state_ != State::kAborted && (whole == nullptr || whole->unfinished_bytes == 0);
+  if (has_disconnect_request_ && is_answered) extend_grace_periods(progress_time_);
   add_request_bytes(request, -static_cast<int64_t>(byte_count));
   if (is_waiting_for_completion_) channel_.get_progress_condition().notify_all();
 }
@@ -309,10 +311,10 @@ Task<bool> Transmission::split_request(Request request) {
     std::optional<Buffer> payload = co_await channel_.read_bytes(has_payload ? length : 0);
     if (payload && check_peer_closed()) co_await inspect_final_input(request, has_payload ? end - offset - length : 0);
     if (!payload || state_ != State::kReading) co_return false;
-    requests_.spawn(
-        run_request(request, length, [this, whole, offset, length, data = *std::move(payload)](const Request&) {
-          return executor_.execute_part(*whole, offset, length, data);
-        }));
+    auto execute = [this, &whole = *whole, offset, length, data = *std::move(payload)](const Request&) {
+      return executor_.execute_part(whole, offset, length, data);
+    };
+    requests_.spawn(run_request(request, length, std::move(execute), whole));
     offset += length;
   }
   co_return true;

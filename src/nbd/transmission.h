@@ -65,9 +65,10 @@ class Transmission final : private client::RequestOrigin {
   [[nodiscard]] bool has_part_backlog() const;
   void start_read(const Request& read);
   void add_request_bytes(const Request& request, int64_t byte_count);
-  // Awaits `execute()`, and then subtracts `byte_count` from request_bytes_.
+  // Awaits `execute()`, and then subtracts `byte_count` from request_bytes_. `whole` is set for a part of a request.
   template <typename Function>
-  Task<> run_request(Request request, uint64_t byte_count, Function execute);
+  Task<> run_request(Request request, uint64_t byte_count, Function execute,
+                     std::shared_ptr<const SplitRequest> whole = nullptr);
   Task<> finish_requests();
   Task<> wait_for_delivery();
   void set_state(State state);

@@ -57,19 +57,15 @@ bool has_lost_range(const proto::GrantReport& report, const proto::CorruptRange&
   });
 }
 
-// Otherwise the member lacks the answer of a replica that may serve the blocks. Each new suspect block empties the
-// member's list of answers, so the replicas' own reports count too.
-bool has_searched_usable_replicas(const ReplicatedState& state, const Observations& observations,
-                                  const proto::GrantReport& report, const proto::CorruptRange& range) {
-  const uint32_t shard_index = report.grant().shard_index();
-  if (std::cmp_greater_equal(shard_index, state.get_shards().size())) return false;
-  return std::ranges::all_of(list_replicas(state.get_shards()[static_cast<int>(shard_index)]),
-                             [&](const auto* replica) {
-                               const uint64_t grant_id = replica->grant().grant_id();
-                               return grant_id == report.grant().grant_id() || !observations.is_usable(*replica) ||
-                                      std::ranges::count(report.searched_grant_ids(), grant_id) > 0 ||
-                                      has_lost_range(*observations.find_report(*replica), range);
-                             });
+// A member that reports a lost range may lack the answer of a replica that serves it. Each new suspect block empties
+// the member's list of answers, so the replicas' own reports count too.
+bool is_unreadable(const proto::ShardConfig& config, const Observations& observations, const proto::GrantReport& report,
+                   const proto::CorruptRange& range) {
+  return range.is_lost() && std::ranges::all_of(config.replicas(), [&](const proto::ShardMember& replica) {
+           const proto::GrantReport* other = observations.find_report(replica.server(), GrantId{replica.grant_id()});
+           return other == nullptr || has_lost_range(*other, range) ||
+                  std::ranges::count(report.searched_grant_ids(), replica.grant_id()) > 0;
+         });
 }
 
 // Returns the names of the absent members and salvage sources, which may have intact copies of the reported blocks.
@@ -106,6 +102,22 @@ std::string describe_hidden_blocks(const VolumeField& volumes, const Observation
       blocks.format_ranges(), kRecoveryRemedy);
 }
 
+std::string describe_corrupt_blocks(const proto::PoolLayout& layout, const Observations& observations) {
+  VolumeBlocks blocks;
+  for (const proto::ShardConfig& config : layout.shards()) {
+    const replication::ShardQuorum quorum(config);
+    for (const proto::ShardMember* member : quorum.get_members()) {
+      const proto::GrantReport* report = observations.find_report(member->server(), GrantId{member->grant_id()});
+      if (report == nullptr) continue;
+      for (const proto::CorruptRange& range : report->corrupt_ranges()) {
+        if (is_unreadable(config, observations, *report, range))
+          blocks.add_range(layout.volumes(), config.shard_index(), range);
+      }
+    }
+  }
+  return blocks.is_empty() ? "" : "corrupt blocks have no intact copy within reach: " + blocks.format_ranges();
+}
+
 std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& state, const Observations& observations) {
   const VolumeField& volumes = state.get_snapshot().volumes();
   std::vector<CorruptionReason> reasons;
@@ -123,7 +135,9 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
       corrupt_count += report.corrupt_block_count();
       for (const proto::CorruptRange& range : report.corrupt_ranges()) {
         VolumeBlocks* blocks = &repairable_blocks;
-        if (range.is_lost() && has_searched_usable_replicas(state, observations, report, range)) {
+        const int shard_index = static_cast<int>(report.grant().shard_index());
+        if (shard_index < state.get_shards().size() &&
+            is_unreadable(state.get_shards()[shard_index].config(), observations, report, range)) {
           std::set<std::string> names = list_unsearched_servers(state, observations, report);
           blocks = names.empty() ? &lost_blocks : &salvageable_blocks;
           unsearched_servers.merge(names);

@@ -90,8 +90,9 @@ void add_outages(proto::PoolStatus& status, const CollectedLayout& collected,
   add_outage(status, proto::POOL_STATE_UNAVAILABLE, unreadable, "have no read quorum");
   add_outage(status, proto::POOL_STATE_DEGRADED, unwritable, "serve reads but no writes");
   add_blocked_volumes(status, collected.layout.volumes(), unwritable_shards);
-  if (std::string text = describe_hidden_blocks(collected.layout.volumes(), observations); !text.empty()) {
-    add_reason(status, proto::POOL_STATE_UNAVAILABLE, std::move(text));
+  for (const std::string& text : {describe_hidden_blocks(collected.layout.volumes(), observations),
+                                  describe_corrupt_blocks(collected.layout, observations)}) {
+    if (!text.empty()) add_reason(status, proto::POOL_STATE_UNAVAILABLE, text);
   }
   status.set_unwritable_shard_count(unreadable.shard_count + unwritable.shard_count);
 }

@@ -204,6 +204,25 @@ TEST_F(LostBlock, StateStaysUnavailableWhileLargeReadsFail) {
   }
 }
 
+TEST_F(LostBlock, StatusWithoutAManagerNamesTheBlock) {
+  pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .p99 = 60s, .copy_count = 2});
+  ASSERT_OK(cluster.write_block(pool_id, 1, make_block(2)));
+  cluster.advance_time(20s);
+  const auto copies = find_copies();
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  copies[0].first->get_device().corrupt_bytes(copies[0].second, 1);
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (&server != copies[0].first && server.get_name() != config.standbys(0).server().name()) server.crash();
+  }
+  cluster.refresh_join_addresses();
+  EXPECT_FALSE(cluster.read_block(pool_id, 1).ok());
+  EXPECT_OK(cluster.read_block(pool_id, 0));
+  ASSERT_EQ(cluster.find_manager(pool_id), nullptr);
+  const proto::PoolStatus status = cluster.run_task(cluster.get_admin().get_pool("db")).value();
+  EXPECT_EQ(status.state(), proto::POOL_STATE_UNAVAILABLE);
+  EXPECT_THAT(status.reasons(), testing::Contains(testing::HasSubstr("volume disk offset 4096 length 4096")));
+}
+
 TEST_F(LostBlock, StatusNamesASilentReplicaWhoseNameAnotherServerHas) {
   create_pool(2);
   const auto copies = find_copies();

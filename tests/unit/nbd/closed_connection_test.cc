@@ -238,6 +238,19 @@ TEST_F(ClosedConnectionTest, ProgressOfAnEarlierConnectionExtendsTheGracePeriod)
   EXPECT_EQ(volume.content.substr(0, 2), "xx");
 }
 
+TEST_F(ClosedConnectionTest, PartOfAWriteDoesNotExtendTheGracePeriod) {
+  options.memory_limit_bytes = 4 * kKiB;  // Each block is written separately.
+  volume.write_latency = 6s;
+  TestClient& client = attach_client();
+  client.send_request(kCommandWrite, 0, 2 * kBlockBytes);
+  client.send_request(kCommandDisconnect, 0, 0);
+  simulation.advance_time(5ms);
+  client.stream.reset();
+  simulation.advance_time(1min);
+  EXPECT_EQ(volume.content[0], 'x');
+  EXPECT_EQ(volume.content[kBlockBytes], 0);
+}
+
 TEST_F(ClosedConnectionTest, LargeWriteNeedsOneProofForAllOfItsShards) {
   options.memory_limit_bytes = kMiB;  // The parts start one after another.
   volume.shard_bytes = 256 * kKiB;

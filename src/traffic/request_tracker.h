@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "traffic/pool_budget.h"
+#include "traffic/stage_totals.h"
 #include "traffic/traffic_reporter.h"
 #include "traffic/write_source.h"
 
@@ -32,12 +33,14 @@ struct PendingRequest : ListHook {
   Duration initial_confirmation_wait = is_write() ? source->get_confirmation_wait() : Duration();
   TimePoint start_time;
   double io_units = 0;
+  RequestPath path;
 };
 
 // Passes the results of a pool's requests, and the requests that have had none for long, to its TrafficReporter.
 class RequestTracker {
  public:
-  RequestTracker(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, TrafficReporter::Sender send_report);
+  RequestTracker(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, GatewayStages stages,
+                 TrafficReporter::Sender send_report);
 
   void apply_layout(const proto::PoolLayout& layout);
   TrafficReporter& get_reporter() { return reporter_; }
@@ -45,7 +48,7 @@ class RequestTracker {
  private:
   friend PendingRequest;
 
-  void record_request(const PendingRequest& request, const Status& status);
+  void record_request(PendingRequest& request, const Status& status);
   void record_if_overdue(const PendingRequest& request);
   void check_pending_requests();
   bool sample_pending_requests(TrafficMeter& meter);
@@ -56,6 +59,8 @@ class RequestTracker {
   IntrusiveList<PendingRequest> pending_requests_;  // Oldest first.
   Timer pending_request_timer_{runtime_, [this] { check_pending_requests(); }};
   TimePoint next_error_log_time_ = TimePoint::min();
+  GatewayStages gateway_stages_;
+  StageHistogram stages_;  // Since the last report.
   TrafficReporter reporter_;
 };
 

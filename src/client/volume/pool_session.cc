@@ -25,8 +25,8 @@ PoolSession::PoolSession(GatewayContext& gateway, proto::PoolLayout layout, Layo
     : context_{gateway},
       fetch_layout_(std::move(fetch_layout)),
       layout_changed_(gateway.runtime),
-      traffic_(gateway.runtime, gateway.endpoint.get_round_trip(), gateway.budgets, PoolId{layout.pool_id()},
-               std::bind_front(&PoolSession::send_report, this)) {
+      traffic_(gateway.runtime, gateway.endpoint.get_round_trip(), gateway.budgets, gateway.stages,
+               PoolId{layout.pool_id()}, std::bind_front(&PoolSession::send_report, this)) {
   for (BulkWindow* window : {&read_window_, &write_window_}) gateway.router.get_delay_prober().add_listener(*window);
   context_.request_layout = [this] {
     if (refresh_.is_empty()) refresh_.spawn(refresh_layout());

@@ -16,6 +16,7 @@
 #include "cli/local_addresses.h"
 #include "cli/server_device.h"
 #include "cli/service_manager.h"
+#include "client/server_task_runner.h"
 #include "runtime/condition.h"
 #include "runtime/emulated_device.h"
 #include "server/server.h"
@@ -141,6 +142,7 @@ Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& 
       .open_host_record = std::bind_front(make_host_record_file, std::ref(runtime),
                                           arguments.get_text("--host-record-dir"), device_path),
       .trusts_host_record = arguments.is_enabled("--trust-host-record")};
+  options.factories.make_task_runner = client::make_server_task_runner;
   if (arguments.contains("--write-cost"))
     options.write_cost = market::parse_write_cost(arguments.get_text("--write-cost")).value();
   const bool is_emulated = arguments.is_enabled("--emulate-device");

@@ -3,7 +3,11 @@
 #include <fmt/core.h>
 
 #include "client/pool_finder.h"
+#include "client/snapshot/pool_poller.h"
+#include "client/snapshot/snapshot_tasks.h"
+#include "client/snapshot/striped_snapshot.h"
 #include "client/volume/striped_volume.h"
+#include "runtime/parallel.h"
 #include "runtime/step_queue.h"
 
 namespace fedpool::client {
@@ -23,7 +27,13 @@ bool has_volume(const PoolFinder::Lookup& lookup, const ExportName& name) {
   return lookup.volume && (name.unique_id.empty() || name.unique_id == get_unique_id(lookup));
 }
 
-class ClusterCatalog final : public VolumeCatalog {
+const proto::VolumeSnapshot* find_ready_snapshot(const proto::VolumeLayout& volume, const std::string& name) {
+  const auto snapshot = std::ranges::find(volume.snapshots(), name, &proto::VolumeSnapshot::name);
+  return snapshot != volume.snapshots().end() && snapshot->state() == proto::VolumeSnapshot::READY ? &*snapshot
+                                                                                                   : nullptr;
+}
+
+class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
  public:
   ClusterCatalog(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
                  CatalogOptions options)
@@ -37,21 +47,44 @@ class ClusterCatalog final : public VolumeCatalog {
   }
 
   Task<Result<std::shared_ptr<Volume>>> open_volume(ExportName name) override {
-    if (requires_volume_id_ && name.unique_id.empty()) {
-      co_return absl::InvalidArgumentError(fmt::format(
-          "this gateway requires the export name {}/ID, which `fedpool volume list` shows", name.to_string()));
-    }
+    FEDPOOL_CO_RETURN_IF_ERROR(check_export_name(name));
     co_return co_await find_volume(std::move(name), nullptr);
   }
 
   Task<Result<std::shared_ptr<Volume>>> reopen_volume(ExportName name, uint64_t size_bytes) override {
-    const auto known = volumes_.find({name.pool_name, name.volume_name});
-    if (known != volumes_.end() && known->second->get_unique_id() == name.unique_id &&
-        known->second->get_size_bytes() >= size_bytes) {
-      co_return known->second;
+    co_return co_await find_known_volume(std::move(name), size_bytes);
+  }
+
+  Task<Result<std::shared_ptr<Snapshot>>> open_snapshot(ExportName name, std::string snapshot_name) override {
+    FEDPOOL_CO_RETURN_IF_ERROR(check_export_name(name));
+    const auto has_snapshot = [&](const PoolFinder::Lookup& found) {
+      return is_current_volume(found, name) && find_ready_snapshot(*found.volume, snapshot_name) != nullptr;
+    };
+    const Result<PoolFinder::Lookup> lookup = co_await pools_.find_pool(name.pool_name, name.volume_name, has_snapshot);
+    if (!lookup.ok()) co_return lookup.status();
+    Result<VolumePtr> volume = co_await open_found_volume(name, *lookup);
+    if (!volume.ok()) co_return volume.status();
+    const proto::VolumeSnapshot* snapshot = find_ready_snapshot(*lookup->volume, snapshot_name);
+    if (snapshot == nullptr) {
+      co_return absl::NotFoundError(
+          fmt::format("volume '{}/{}' has no ready snapshot '{}'", name.pool_name, name.volume_name, snapshot_name));
     }
-    co_return co_await find_volume(
-        name, [&](const auto& found) { return has_volume(found, name) && found.volume->size_bytes() >= size_bytes; });
+    co_return std::make_shared<StripedSnapshot>(*std::move(volume), *lookup->volume, snapshot->snapshot_id());
+  }
+
+  Task<Status> run_task(const proto::SnapshotTask& task) override {
+    std::vector<VolumePtr> volumes(task.volumes_size());
+    const auto open_task_volume = [&](size_t index) -> Task<Status> {
+      const proto::VolumeLayout& layout = task.volumes(static_cast<int>(index));
+      const std::string unique_id = make_unique_volume_id(PoolId{task.pool_id()}, VolumeId{layout.volume_id()});
+      Result<VolumePtr> volume =
+          co_await find_known_volume({task.pool_name(), layout.name(), unique_id}, layout.size_bytes());
+      if (volume.ok()) volumes[index] = *std::move(volume);
+      co_return volume.status();
+    };
+    FEDPOOL_CO_RETURN_IF_ERROR(
+        co_await run_until_failure(gateway_.runtime, volumes.size(), volumes.size(), open_task_volume));
+    co_return co_await run_snapshot_task(task, std::move(volumes));
   }
 
   Task<Result<std::vector<std::string>>> list_pools() override {
@@ -91,6 +124,8 @@ class ClusterCatalog final : public VolumeCatalog {
   }
 
  private:
+  using VolumePtr = std::shared_ptr<StripedVolume>;
+
   struct CachedKey {
     CredentialKey key;
     TimePoint expiry_time;
@@ -133,29 +168,57 @@ class ClusterCatalog final : public VolumeCatalog {
     co_return addresses_[server.server_id()].address = std::move(address);
   }
 
-  Task<Result<std::shared_ptr<Volume>>> find_volume(ExportName name, PoolFinder::Predicate is_final) {
-    const auto is_found = [&](const PoolFinder::Lookup& found) {
-      return has_volume(found, name) && !is_outdated(found, name);
-    };
+  [[nodiscard]] Status check_export_name(const ExportName& name) const {
+    if (!requires_volume_id_ || !name.unique_id.empty()) return absl::OkStatus();
+    return absl::InvalidArgumentError(fmt::format(
+        "this gateway requires the export name {}/ID, which `fedpool volume list` shows", name.to_string()));
+  }
+
+  [[nodiscard]] bool is_current_volume(const PoolFinder::Lookup& lookup, const ExportName& name) const {
+    return has_volume(lookup, name) && !is_outdated(lookup, name);
+  }
+
+  Task<Result<VolumePtr>> find_known_volume(ExportName name, uint64_t size_bytes) {
+    const auto known = volumes_.find({name.pool_name, name.volume_name});
+    if (known != volumes_.end() && known->second->get_unique_id() == name.unique_id &&
+        known->second->get_size_bytes() >= size_bytes) {
+      co_return known->second;
+    }
+    co_return co_await find_volume(
+        name, [&](const auto& found) { return has_volume(found, name) && found.volume->size_bytes() >= size_bytes; });
+  }
+
+  Task<Result<VolumePtr>> find_volume(ExportName name, PoolFinder::Predicate is_final) {
+    const auto is_found = [&](const PoolFinder::Lookup& found) { return is_current_volume(found, name); };
     const Result<PoolFinder::Lookup> lookup =
         co_await pools_.find_pool(name.pool_name, name.volume_name, is_found, std::move(is_final));
     if (!lookup.ok()) co_return lookup.status();
-    if (!is_found(*lookup)) co_return absl::NotFoundError(fmt::format("volume '{}' does not exist", name.to_string()));
+    co_return co_await open_found_volume(name, *lookup);
+  }
+
+  Task<Result<VolumePtr>> open_found_volume(const ExportName& name, const PoolFinder::Lookup& lookup) {
+    if (!is_current_volume(lookup, name)) {
+      co_return absl::NotFoundError(fmt::format("volume '{}' does not exist", name.to_string()));
+    }
     // One answer completes many lookups, and each map takes time in proportion to the shards. Requests run in between.
     co_await map_steps_.admit_work(StepQueue::kStepBudget);
-    FEDPOOL_CO_RETURN_IF_ERROR(lookup->pool->check_revision(lookup->layout_revision));
+    FEDPOOL_CO_RETURN_IF_ERROR(lookup.pool->check_revision(lookup.layout_revision));
     const auto known = volumes_.find({name.pool_name, name.volume_name});
-    const bool is_open = known != volumes_.end() && known->second->get_unique_id() == get_unique_id(*lookup);
-    if (is_open && known->second->get_size_bytes() >= lookup->volume->size_bytes()) co_return known->second;
-    Result<VolumeMap> map = VolumeMap::create(*lookup->volume);
+    const bool is_open = known != volumes_.end() && known->second->get_unique_id() == get_unique_id(lookup);
+    if (is_open && known->second->get_size_bytes() >= lookup.volume->size_bytes()) co_return known->second;
+    Result<VolumeMap> map = VolumeMap::create(*lookup.volume);
     if (!map.ok()) co_return map.status();
     if (is_open) {
       known->second->grow_map(*std::move(map));
       co_return known->second;
     }
-    const auto volume = std::make_shared<StripedVolume>(lookup->pool, VolumeId{lookup->volume->volume_id()},
-                                                        *std::move(map), lookup->layout_revision, request_timeout_);
-    volume->get_traffic().apply_layout(*lookup->volume);
+    const auto volume = std::make_shared<StripedVolume>(lookup.pool, VolumeId{lookup.volume->volume_id()},
+                                                        *std::move(map), lookup.layout_revision, request_timeout_);
+    volume->get_traffic().apply_layout(*lookup.volume);
+    volume->set_attachment_listener([this, pool = lookup.pool, volume_id = volume->get_volume_id()](bool is_attached) {
+      pollers_.try_emplace(PoolId{pool->get_layout().pool_id()}, gateway_, pool, *this)
+          .first->second.set_attached(volume_id, is_attached);
+    });
     co_return volumes_[{name.pool_name, name.volume_name}] = volume;
   }
 
@@ -170,6 +233,7 @@ class ClusterCatalog final : public VolumeCatalog {
     while (true) {
       co_await sleep_for(gateway_.runtime, kEvictionInterval);
       std::erase_if(volumes_, is_unused);
+      std::erase_if(pollers_, [](const auto& entry) { return entry.second.is_idle(); });
       pools_.evict_unused_pools();
       const TimePoint now = gateway_.runtime.get_time();
       std::erase_if(addresses_, [&](const auto& entry) { return entry.second.expiry_time < now; });
@@ -186,6 +250,7 @@ class ClusterCatalog final : public VolumeCatalog {
   std::map<std::pair<std::string, std::string>, CachedKey> keys_;                          // By pool name and identity.
   std::map<uint64_t, CachedAddress> addresses_;                                            // By server_id.
   StepQueue map_steps_{gateway_.runtime};
+  std::map<PoolId, PoolPoller> pollers_;
   TaskScope tasks_;
 };
 
@@ -194,6 +259,11 @@ class ClusterCatalog final : public VolumeCatalog {
 std::unique_ptr<VolumeCatalog> make_volume_catalog(Runtime& runtime, rpc::Endpoint& endpoint,
                                                    directory::DirectoryClient& directory, CatalogOptions options) {
   return std::make_unique<ClusterCatalog>(runtime, endpoint, directory, std::move(options));
+}
+
+std::unique_ptr<pool::TaskRunner> make_task_runner(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                   directory::DirectoryClient& directory) {
+  return std::make_unique<ClusterCatalog>(runtime, endpoint, directory, CatalogOptions());
 }
 
 }  // namespace fedpool::client

@@ -4,6 +4,7 @@
 
 #include "client/volume.h"
 #include "directory/directory_client.h"
+#include "pool/snapshots/task_runner.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
 #include "traffic/pool_budget.h"
@@ -28,5 +29,9 @@ struct CatalogOptions {
 // objects must outlive the result.
 std::unique_ptr<VolumeCatalog> make_volume_catalog(Runtime& runtime, rpc::Endpoint& endpoint,
                                                    directory::DirectoryClient& directory, CatalogOptions options = {});
+
+// As make_volume_catalog(), for a process that runs the tasks of snapshots and serves no tenant.
+std::unique_ptr<pool::TaskRunner> make_task_runner(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                   directory::DirectoryClient& directory);
 
 }  // namespace fedpool::client

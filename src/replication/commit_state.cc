@@ -54,6 +54,15 @@ bool CommitState::may_be_deferred(Version version) const {
   });
 }
 
+std::vector<BlockRange> CommitState::list_deferred_ranges() const {
+  std::vector<BlockRange> ranges;
+  for (const AbortedWrites& writes : aborted_writes_) {
+    if (writes.has_deferred_blocks)
+      std::ranges::transform(writes.reported, std::back_inserter(ranges), &Extent::blocks);
+  }
+  return ranges;
+}
+
 bool CommitState::is_awaiting_read(VersionedRange write) const {
   // Each rewrite that fails adds an element, so half of the list remains for find_bypassed_writes().
   return aborted_writes_.size() < kMaxAbortedWritesCount / 2 && may_be_deferred(write.version) &&

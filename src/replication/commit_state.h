@@ -47,6 +47,8 @@ class CommitState {
   [[nodiscard]] bool is_rewrite_after_abort(Version version, VersionedRange write) const;
   // Returns what aborts the deferred versions above `extent`, the result of a read. Empty if they are aborted already.
   [[nodiscard]] std::vector<AbortedWrites> find_bypassed_writes(const Extent& extent) const;
+  // Returns the blocks of which a version may be deferred, in any order.
+  [[nodiscard]] std::vector<BlockRange> list_deferred_ranges() const;
   [[nodiscard]] bool has_aborted_writes() const { return !aborted_writes_.empty(); }
 
   // No settled version above this one lacks a write quorum, and no void one above it was left without a rewrite.

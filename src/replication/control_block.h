@@ -1,6 +1,6 @@
 #pragma once
 
-// The addresses of snapshots within an object, and the block that lists them. See journal/snapshots.md.
+// The addresses of snapshots within an object, and the block that lists them. See docs/internals/snapshots.md.
 
 #include <optional>
 #include <set>
@@ -17,6 +17,7 @@ namespace fedpool::replication {
 // The addresses below the control block are divided into ranges of slot_blocks. Range 0 has the live blocks, and each
 // further whole range is a slot.
 inline constexpr uint64_t kControlBlockIndex = kAllBlocks.end - 1024;
+inline constexpr BlockRange kControlBlock{kControlBlockIndex, kControlBlockIndex + 1};
 inline constexpr uint64_t kMinSlotBlocks = 56 * kGiB / kBlockBytes;
 
 // `part_blocks` is the most that the volume has in one shard.
@@ -41,6 +42,21 @@ struct SlotAddress {
 
 // Returns nullopt if `block_index` is in no range, as the control block is.
 std::optional<SlotAddress> find_slot_address(uint64_t slot_blocks, uint64_t block_index);
+
+// What a slot has for one block. Without data, the value is the sequence of its version modulo kZeroKindCount.
+enum class EntryKind : uint8_t {
+  kHole,  // No entry. A block that was never written is a hole too.
+  kZeros,
+  kUnreadable,  // The former contents were lost.
+  kInherited,   // Reserved for clones.
+  kData,
+};
+
+inline constexpr uint64_t kZeroKindCount = 4;
+
+inline EntryKind get_entry_kind(const Extent& extent) {
+  return extent.is_zero ? static_cast<EntryKind>(extent.version.sequence % kZeroKindCount) : EntryKind::kData;
+}
 
 enum class CutState : uint8_t {
   kVisible,

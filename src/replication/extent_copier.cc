@@ -88,7 +88,7 @@ Task<Result<MergedExtents>> ExtentCopier::copy_extents(MergedExtents extents) {
 
 Task<Status> ExtentCopier::store_lost_block(MergedExtent extent) {
   FEDPOOL_COVER("replication.block_lost");
-  const Buffer marker = make_lost_block_marker(object_id_, extent.blocks.begin, extent.version);
+  const Buffer marker = make_lost_block_marker(object_id_);
   const MergedExtents batch{extent};
   const store::BlockData data{{extent}, marker, compute_block_checksums(marker)};
   Status status = co_await member_.get_suspect_blocks().add_lost_block({object_id_.volume_id, extent.blocks.begin},
@@ -157,8 +157,11 @@ Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::
         co_return absl::AbortedError("a source's versions changed");
       }
       writes.push_back(make_extent_write(object_id_, data, get_batch_blocks(batch), fetched));
+      // A snapshot may still need what a void version has replaced. An aborted one must stay visible.
+      const bool is_final = is_void && (commit_state.aborts_any_block({fetched.version, fetched.blocks}) ||
+                                        FEDPOOL_PLANTED_BUG("snapshot.copy_void_version_as_final"));
       writes.back().is_reversible =
-          !is_void && fetched.version < first_skipped_ &&
+          !is_final && fetched.version < first_skipped_ &&
           (fetched.version > expected.version || reversible_versions_.contains(fetched.version));
     }
   }

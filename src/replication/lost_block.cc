@@ -11,18 +11,16 @@ namespace {
 
 constexpr const char* kLostBlockPayload = "fedpool/lost_block";
 
-// Zeros follow.
+// Zeros follow. Earlier releases have stored the block index and the version after it, which a link does not keep.
 struct MarkerHeader {
   uint64_t magic = 0x4B4C4254534F4C00;  // "\0LOSTBLK"
   GrantId grant_id{};
-  uint64_t block = 0;
-  Version version;
 };
 
 }  // namespace
 
-Buffer make_lost_block_marker(store::ObjectId object_id, uint64_t block, Version version) {
-  const MarkerHeader header{.grant_id = object_id.grant_id, .block = block, .version = version};
+Buffer make_lost_block_marker(store::ObjectId object_id) {
+  const MarkerHeader header{.grant_id = object_id.grant_id};
   Buffer marker = Buffer::allocate_zeroed(kBlockBytes);
   std::ranges::copy(get_object_bytes(header), marker.data());
   return marker;
@@ -32,7 +30,7 @@ Status check_for_lost_blocks(store::ObjectId object_id, BlockRange blocks, const
   for (const Extent& extent : data.extents) {
     if (extent.is_zero) continue;
     for (uint64_t block = extent.blocks.begin; block < extent.blocks.end; ++block) {
-      const MarkerHeader header{.grant_id = object_id.grant_id, .block = block, .version = extent.version};
+      const MarkerHeader header{.grant_id = object_id.grant_id};
       const ByteSpan stored(data.data.data() + (block - blocks.begin) * kBlockBytes, sizeof(header));
       if (std::ranges::equal(stored, get_object_bytes(header))) {
         Status error =

@@ -10,7 +10,7 @@ namespace fedpool::replication {
 
 // Returns the contents of the marker for one block. They contain the grant's random identifier, which no tenant can
 // read, so tenant data does not match them.
-Buffer make_lost_block_marker(store::ObjectId object_id, uint64_t block, Version version);
+Buffer make_lost_block_marker(store::ObjectId object_id);
 
 // Fails with kDataLoss if `data`, which was read from `blocks` of the object, contains a marker.
 Status check_for_lost_blocks(store::ObjectId object_id, BlockRange blocks, const store::BlockData& data);

@@ -290,10 +290,13 @@ Task<Status> Member::write_blocks(store::BlockWrite write, bool has_reservation)
     write.watermark = state->commit_state.get_watermark();
   write.is_only_copy = quorum_ && (quorum_->get_replicas().count() == 1 || quorum_->get_next_replicas().count() == 1);
   const absl::Cleanup notify_completion = [this] { write_completed_.notify_all(); };
-  if (write.blocks.end > state->recorded_block_count && context_.record_layout) {
-    const Result<uint64_t> block_count = co_await context_.record_layout(get_config(), volume_id, write.blocks.end);
-    FEDPOOL_CO_RETURN_IF_ERROR(block_count.status());
-    state->recorded_block_count = *block_count;
+  const bool is_zero = write.data.empty() && write.link_sources.empty();
+  if (!state->recorded_addresses.admits_write(write.blocks, is_zero) && context_.record_layout) {
+    const Result<VolumeAddresses> addresses =
+        co_await context_.record_layout(get_config(), volume_id, write.blocks, is_zero);
+    FEDPOOL_CO_RETURN_IF_ERROR(addresses.status());
+    state->recorded_addresses = *addresses;
+    write.is_deferrable = false;  // A fence may have started to wait meanwhile.
   }
   market::SpaceBudget::Reservation reservation;
   if (!has_reservation) FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.space.reserve_space(write, reservation));
@@ -332,6 +335,7 @@ Task<> Member::wait_for_writes() {
   const uint64_t last_number = write_count_;
   while (!running_writes_.empty() && running_writes_.front().number <= last_number) {
     FEDPOOL_COVER("replication.wait_for_running_write");
+    context_.store.expedite_writes();
     co_await write_completed_.wait();
   }
 }

@@ -56,7 +56,7 @@ struct VolumeState {
   std::pair<uint64_t, uint64_t> requested_fence;
   std::pair<uint64_t, uint64_t> followed_fence;
   TurnQueue turns;
-  uint64_t recorded_block_count = 0;  // The latest result of the LayoutRecorder.
+  VolumeAddresses recorded_addresses;  // The latest result of the LayoutRecorder.
   CommitState commit_state;
   uint64_t stored_exception_digest = 0;
   std::vector<VersionRange> empty_seals;  // Sorted. The member stores no version within these.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "replication/control_block.h"
 #include "replication/epoch.h"
 #include "replication/resumption.h"
 #include "replication/tail.h"
@@ -98,6 +99,8 @@ ReplyStatus to_reply_status(const Status& status) {
       return ReplyStatus::kNoSpace;
     case absl::StatusCode::kDataLoss:
       return ReplyStatus::kCorrupt;
+    case absl::StatusCode::kNotFound:
+      return ReplyStatus::kNoSource;
     default:
       return ReplyStatus::kFailed;
   }
@@ -146,6 +149,8 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
       member.get_object_id(header.volume_id), header.blocks,   header.version, std::move(request.data),
       std::move(request.checksums),           header.watermark};
   write.is_reversible = true;
+  write.link_sources = std::move(request.link_sources);
+  write.is_deferrable = write.data.empty() && (header.probe_flags & RequestHeader::kDeferrable) != 0;
   write.priority = get_write_priority(header);
   if (write.priority != store::WritePriority::kRecovery && !member.get_seal_space().admit_write(header.volume_id)) {
     co_return member.is_standby() ? ReplyStatus::kOverloaded : ReplyStatus::kNoSpace;
@@ -162,26 +167,26 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
   const auto write_piece = [&](BlockRange piece, shaper::Permit permit) -> Task<Status> {
     permit_time = member.get_context().runtime.get_time();
     if (check_epoch(member, header) != ReplyStatus::kOk) co_return absl::CancelledError();
-    store::BlockWrite slice = slice_write(write, piece);
+    store::BlockWrite slice = write.data.empty() ? write : slice_write(write, piece);
     slice.handle_durable = [&] { permit.reset(); };
     Status status = co_await member.write_blocks(std::move(slice), /*has_reservation=*/true);
     // A write on a failing device may be found complete after the restart.
-    may_be_stored |= !absl::IsResourceExhausted(status);
+    may_be_stored |= !absl::IsResourceExhausted(status) && !absl::IsNotFound(status);
     co_return status;
   };
   ShapedStore& store = member.get_shaped_store();
-  const Status status =
-      co_await (write.data.empty() ? store.run_with_permit(get_io_class(header), true, 0, write_piece(write.blocks, {}))
-                                   : store.run_pieces(get_io_class(header), true, write.blocks, write_piece));
+  Task<Status> operation = write.data.empty() ? write_piece(write.blocks, {})
+                                              : store.run_pieces(get_io_class(header), true, write.blocks, write_piece);
+  // A deferrable write makes no request of the device.
+  const Status status = write.data.empty() && !write.is_deferrable
+                            ? co_await store.run_with_permit(get_io_class(header), true, 0, std::move(operation))
+                            : co_await operation;
   if (!status.ok() && may_be_stored) co_return ReplyStatus::kFailed;
   co_return absl::IsCancelled(status) ? check_epoch(member, header) : to_reply_status(status);
 }
 
-Version get_first_skipped(const RequestHeader& header) {
-  return (header.probe_flags & RequestHeader::kPriorVersions) != 0 ? header.version : kMaxVersion;
-}
-
-Task<Result<store::BlockData>> serve_probe(Member& member, const RequestHeader& header) {
+Task<Result<store::BlockData>> serve_probe(Member& member, const Request& request) {
+  const RequestHeader& header = request.header;
   if ((header.flags & RequestHeader::kQuorumMissed) != 0) member.mark_quorum_missed();
   if ((header.probe_flags & RequestHeader::kSyncHostRecord) != 0) {
     co_await member.get_context().sync_host_record();
@@ -190,10 +195,48 @@ Task<Result<store::BlockData>> serve_probe(Member& member, const RequestHeader& 
   Task<Result<ExtentList>> lookup =
       (header.probe_flags & RequestHeader::kStoredVersions) != 0
           ? member.read_stored_extents(header.volume_id, header.blocks)
-          : member.read_extents(header.volume_id, header.blocks, {}, get_first_skipped(header));
+          : member.read_extents(header.volume_id, header.blocks, {}, request.first_skipped);
   Result<ExtentList> extents = co_await lookup;
   if (!extents.ok()) co_return extents.status();
   co_return store::BlockData{*std::move(extents)};
+}
+
+// Returns the versions below a stored write. kMaxVersion stands for unknown ones.
+Task<ExtentList> list_replaced_extents(Member& member, const RequestHeader& header) {
+  Result<ExtentList> extents = co_await member.read_extents(header.volume_id, header.blocks, {}, header.version);
+  if (!extents.ok() || extents->size() == kMaxListedExtents) co_return ExtentList{{header.blocks, kMaxVersion}};
+  co_return *std::move(extents);
+}
+
+ReplyStatus check_unowned_read(const Member& member, const RequestHeader& header) {
+  const uint64_t config_number = get_config_number(header.version.epoch);
+  if (config_number < member.get_config_number()) return ReplyStatus::kSuperseded;
+  if (!member.has_config(config_number) || !member.is_current()) return ReplyStatus::kUnavailable;
+  return member.is_deleted(header.volume_id) ? ReplyStatus::kVolumeDeleted : ReplyStatus::kOk;
+}
+
+Task<> serve_unowned_read(Member& member, rpc::Link& link, const Request& request) {
+  const RequestHeader& header = request.header;
+  ReplyStatus status = check_unowned_read(member, header);
+  Result<store::BlockData> data = store::BlockData();
+  if (status == ReplyStatus::kOk) {
+    Task<Result<store::BlockData>> read =
+        header.type == FrameType::kProbe
+            ? serve_probe(member, request)
+            : member.read_blocks(get_io_class(header), header.volume_id, header.blocks, request.first_skipped);
+    data = co_await read;
+    status = data.ok() ? check_unowned_read(member, header) : to_reply_status(data.status());
+  }
+  if (status != ReplyStatus::kOk) co_return send_reply(link, {.status = status, .request_id = header.request_id});
+  const CommitState& commit_state = member.get_volume_state(header.volume_id)->commit_state;
+  for (Extent& extent : data->extents) {
+    const bool is_unsettled = request.first_skipped == kMaxVersion
+                                  ? commit_state.find_unreadable_blocks(extent).has_value()
+                                  : commit_state.is_void(extent.version);
+    if (is_unsettled) extent.version = kMaxVersion;
+  }
+  const Duration latency = member.get_context().shaper.get_expected_latency(member.get_pool_id());
+  send_reply(link, {.request_id = header.request_id, .expected_latency_us = to_wire_microseconds(latency)}, *data);
 }
 
 bool has_other_owner(const VolumeState& state, uint64_t owner_id) {
@@ -258,6 +301,9 @@ void serve_release(Member& member, const RequestHeader& header) {
 Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   const RequestHeader& header = request.header;
   if (header.type == FrameType::kRelease) co_return serve_release(*member, header);
+  if (header.type != FrameType::kWrite && (header.probe_flags & RequestHeader::kUnowned) != 0) {
+    co_return co_await serve_unowned_read(*member, *link, request);
+  }
   if (FEDPOOL_PLANTED_BUG("unowned_read") && header.type != FrameType::kWrite &&
       !member->is_deleted(header.volume_id)) {
     const VolumeState& state = *member->get_volume_state(header.volume_id);
@@ -292,11 +338,14 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   if (status == ReplyStatus::kOk) {
     if (header.type == FrameType::kWrite) {
       status = co_await serve_write(*member, request, permit_time);
+      if (status == ReplyStatus::kOk && (header.probe_flags & RequestHeader::kPriorVersions) != 0) {
+        blocks.extents = co_await list_replaced_extents(*member, header);
+      }
     } else {
       Task<Result<store::BlockData>> read =
-          header.type == FrameType::kProbe ? serve_probe(*member, header)
+          header.type == FrameType::kProbe ? serve_probe(*member, request)
                                            : member->read_blocks(get_io_class(header), header.volume_id, header.blocks,
-                                                                 get_first_skipped(header), &permit_time);
+                                                                 request.first_skipped, &permit_time);
       Result<store::BlockData> data = co_await read;
       status = data.ok() ? check_epoch(*member, header) : to_reply_status(data.status());
       if (status == ReplyStatus::kOk) blocks = *std::move(data);
@@ -354,6 +403,8 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
   if (!tail.ok()) co_return tail.status();
   response.set_tail(encode_extents(*tail));
+  response.set_has_control_block(member.get_context().store.get_summary(member.get_object_id(volume_id)).end_block >
+                                 kControlBlockIndex);
   // A standby discards versions under a newer config.
   if (attach_newer_config(member, request.config(), response)) response.set_is_granted(false);
   co_return response;

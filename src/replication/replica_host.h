@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "market/space_budget.h"
+#include "replication/control_block.h"
 #include "replication/fence_memory.h"
 #include "replication/layout.pb.h"
 #include "replication/volume_set.h"
@@ -49,9 +50,21 @@ struct ReplicaStatus {
   bool operator==(const ReplicaStatus&) const = default;
 };
 
-// Makes `config`, and a catalog in which the volume has at least `block_count` blocks in that shard, durable on this
-// server. Returns the block count of that catalog.
-using LayoutRecorder = std::function<Task<Result<uint64_t>>(proto::ShardConfig config, VolumeId, uint64_t block_count)>;
+// The addresses that a catalog gives a volume within one shard.
+struct VolumeAddresses {
+  uint64_t block_count = 0;
+  uint64_t slot_blocks = 0;  // See proto::VolumeLayout.
+
+  // The cleared slots from before a resize may lie anywhere.
+  [[nodiscard]] bool admits_write(BlockRange blocks, bool is_zero) const {
+    return blocks.end <= block_count ||
+           (slot_blocks != 0 && (blocks.begin >= slot_blocks || (is_zero && blocks.end > kMinSlotBlocks)));
+  }
+};
+
+// Makes `config`, and a catalog that admits the write, durable on this server.
+using LayoutRecorder =
+    std::function<Task<Result<VolumeAddresses>>(proto::ShardConfig config, VolumeId, BlockRange blocks, bool is_zero)>;
 
 // Returns once a rollback of any commit that has completed would be detected after a reboot too.
 using HostRecordSync = std::function<Task<>()>;

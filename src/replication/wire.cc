@@ -32,6 +32,24 @@ void send_frame(rpc::Link& link, std::initializer_list<ByteSpan> header_parts, c
   link.send_frame(header, payload);
 }
 
+bool parse_trailer(ByteSpan trailer, Request& request) {
+  const bool is_write = request.header.type == FrameType::kWrite;
+  if (is_write && (request.header.probe_flags & RequestHeader::kLink) != 0) {
+    uint64_t block_count = 0;
+    for (const Extent& source : decode_extents(trailer).value_or(ExtentList())) {
+      request.link_sources.push_back({source.version, source.blocks});
+      block_count += source.blocks.size();
+    }
+    return block_count == request.header.blocks.size() && block_count <= store::kMaxTransferBlocks;
+  }
+  if (!is_write && (request.header.probe_flags & RequestHeader::kPriorVersions) != 0) {
+    request.first_skipped = decode_object<Version>(trailer);
+    return trailer.size() == sizeof(Version);
+  }
+  request.checksums = decode_array<BlockChecksums>(trailer);
+  return true;
+}
+
 bool has_valid_body(const Request& request) {
   const BlockRange blocks = request.header.blocks;
   if (request.data.size() != request.checksums.size() * kBlockBytes) return false;
@@ -60,6 +78,10 @@ void send_request(rpc::Link& link, const RequestHeader& header, const BlockCheck
   send_frame(link, {get_object_bytes(header), get_array_bytes(checksums)}, data);
 }
 
+void send_request(rpc::Link& link, const RequestHeader& header, ByteSpan trailer) {
+  send_frame(link, {get_object_bytes(header), trailer}, {});
+}
+
 void send_reply(rpc::Link& link, ReplyHeader header, const store::BlockData& blocks) {
   header.extent_count = blocks.extents.size();
   const WireExtents extents = to_wire_extents(blocks.extents);
@@ -69,9 +91,8 @@ void send_reply(rpc::Link& link, ReplyHeader header, const store::BlockData& blo
 
 std::optional<Request> parse_request(ByteSpan header, Buffer payload) {
   if (header.size() < sizeof(RequestHeader)) return std::nullopt;
-  Request request{decode_object<RequestHeader>(header),
-                  decode_array<BlockChecksums>(header.subspan(sizeof(RequestHeader))), std::move(payload)};
-  if (!has_valid_body(request)) return std::nullopt;
+  Request request{.header = decode_object<RequestHeader>(header), .data = std::move(payload)};
+  if (!parse_trailer(header.subspan(sizeof(RequestHeader)), request) || !has_valid_body(request)) return std::nullopt;
   return request;
 }
 

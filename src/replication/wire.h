@@ -34,9 +34,11 @@ enum class ReplyStatus : uint8_t {
   kCorrupt,
   kFailed,       // The only failure after which a write may be stored, in whole or in part.
   kTailTooLong,  // A replica has no undo space for the write until the watermark advances.
+  kNoSource,     // The member lacks a version to which a link refers.
 };
 
-// A write's block checksums follow this header.
+// A write's block checksums follow this header, or a link's sources as WireExtent values, or the first skipped Version
+// of a read or probe with kPriorVersions.
 struct RequestHeader {
   static constexpr uint8_t kAboveBudget = 1;
   static constexpr uint8_t kReplicaSkipped = 2;  // To a standby: a replica will not receive this write.
@@ -50,9 +52,14 @@ struct RequestHeader {
   // The values of `probe_flags`.
   static constexpr uint16_t kIdle = 1;  // In a release: it only carries the watermark, and the epoch continues.
   static constexpr uint16_t kStoredVersions = 2;  // The reply includes the aborted writes.
-  static constexpr uint16_t kPriorVersions = 4;   // Also in a read: the reply skips the writes from `version` on.
+  // Also in a read: the reply skips the writes from a version on. In a write: the reply lists the versions below it.
+  static constexpr uint16_t kPriorVersions = 4;
   static constexpr uint16_t kSyncHostRecord = 8;  // The reply is empty, and follows MemberContext::sync_host_record.
-  static constexpr uint16_t kRewrite = 16;        // In a write: it stores an uncommitted or void version again.
+  static constexpr uint16_t kRewrite = 16;        // In a write: the watermark cannot advance without it.
+  // Also in a read: `version` names only a config. The member must be current, and lists void versions as kMaxVersion.
+  static constexpr uint16_t kUnowned = 32;
+  static constexpr uint16_t kLink = 64;         // In a write: see store::BlockWrite::link_sources.
+  static constexpr uint16_t kDeferrable = 128;  // In a write without a payload: see store::BlockWrite::is_deferrable.
 
   FrameType type{};
   uint8_t flags = 0;
@@ -61,7 +68,7 @@ struct RequestHeader {
   uint64_t request_id = 0;
   GrantId grant_id{};
   uint64_t owner_id = 0;
-  Version version;  // The sequence is 0 except in a write, and with kPriorVersions.
+  Version version;  // The sequence is 0 except in a write.
   Version watermark;
   BlockRange blocks;
 };
@@ -94,6 +101,8 @@ struct Request {
   RequestHeader header;
   BlockChecksums checksums;
   Buffer data;
+  Version first_skipped = kMaxVersion;
+  store::LinkSources link_sources;
 };
 
 struct Reply {
@@ -103,6 +112,7 @@ struct Reply {
 
 void send_request(rpc::Link& link, const RequestHeader& header, const BlockChecksums& checksums = {},
                   const Buffer& data = {});
+void send_request(rpc::Link& link, const RequestHeader& header, ByteSpan trailer);
 void send_reply(rpc::Link& link, ReplyHeader header, const store::BlockData& blocks = {});
 
 // Both return nullopt for a malformed frame or one of the other kind.

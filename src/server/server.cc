@@ -209,7 +209,7 @@ class StorageServer final : public Server {
     context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,
                      detector_->get_evidence(), store_->get_metadata_capacity_bytes(),
                      is_first_start_ ? TimePoint::min() : runtime_.get_time());
-    if (options_.factories.make_task_runner) task_runner_ = options_.factories.make_task_runner(runtime_, *endpoint_);
+    if (options_.factories.make_task_runner) task_runner_ = options_.factories.make_task_runner(runtime_, options_);
     context_->task_runner = task_runner_.get();
     agent_.emplace(*context_, *ledger_, *replica_host_, *shaper_, *store_);
     FEDPOOL_RETURN_IF_ERROR(agent_->start(is_first_start_, [this] { publish_offer(); }));

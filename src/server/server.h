@@ -20,6 +20,8 @@
 
 namespace fedpool::server {
 
+struct ServerOptions;
+
 // Replacements for the production components, for simulations that model data by its size. Each is optional.
 struct ComponentFactories {
   std::function<Result<std::unique_ptr<rpc::Endpoint>>(Runtime&, rpc::EndpointOptions)> create_endpoint;
@@ -27,8 +29,8 @@ struct ComponentFactories {
   std::function<std::unique_ptr<replication::ReplicaHost>(Runtime&, rpc::Endpoint&, store::BlockStore&,
                                                           store::MetadataStore&, shaper::Shaper&, Incarnation)>
       make_replica_host;
-  // Has no default, so that the server's managers refuse snapshots.
-  std::function<std::unique_ptr<pool::TaskRunner>(Runtime&, rpc::Endpoint&)> make_task_runner;
+  // Has no default, because the runner is a client. Without it, the server's managers refuse snapshots.
+  std::function<std::unique_ptr<pool::TaskRunner>(Runtime&, const ServerOptions&)> make_task_runner;
 };
 
 struct ServerOptions {

@@ -28,7 +28,8 @@ Task<Status> merge_batch(History& history, Cut predecessor, Cut hidden, uint64_t
   const Result<Locations> entries =
       co_await writer.list_entries({position, history.get_control().get_slot_blocks()}, source_offset);
   if (!entries.ok()) co_return entries.status();
-  const auto first = std::ranges::find_if(*entries, [](const Location& entry) { return entry.kind != EntryKind::kHole; });
+  const auto first =
+      std::ranges::find_if(*entries, [](const Location& entry) { return entry.kind != EntryKind::kHole; });
   if (first == entries->end()) {
     position = entries->back().blocks.end;
     co_return absl::OkStatus();
@@ -49,7 +50,8 @@ Task<Status> merge_batch(History& history, Cut predecessor, Cut hidden, uint64_t
   }
   FEDPOOL_COVER("snapshot.entries_merged");
   FEDPOOL_CO_RETURN_IF_ERROR(co_await writer.copy_locations(sources, {target_offset}));
-  // A reader may have probed the predecessor before the copy. The new version of the control block makes it repeat that.
+  // A reader may have probed the predecessor before the copy. The new version of the control block makes it repeat
+  // that.
   if (!FEDPOOL_PLANTED_BUG("snapshot.merge_without_control_write")) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await history.write_control(history.get_control()));
   }

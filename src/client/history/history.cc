@@ -38,6 +38,7 @@ History::Turn::~Turn() {
 
 void History::Turn::make_exclusive() {
   if (!std::exchange(is_exclusive_, true)) ++history_.exclusive_count_;
+  history_.ownership_->expedite_writes();
 }
 
 bool History::Turn::is_blocked() const {
@@ -46,8 +47,11 @@ bool History::Turn::is_blocked() const {
   return &*std::ranges::find_if(history_.queue_, is_decisive) != this;
 }
 
-Task<Status> History::Turn::wait() {
-  while (!history_.ownership_->has_ended() && is_blocked()) co_await history_.queue_advanced_.wait();
+Task<Status> History::Turn::wait(TimePoint deadline) {
+  while (!history_.ownership_->has_ended() && is_blocked()) {
+    if (co_await history_.queue_advanced_.wait_until(deadline)) continue;
+    co_return absl::DeadlineExceededError("a shard has not preserved the earlier writes for its snapshots");
+  }
   co_return history_.ownership_->has_ended() ? make_epoch_ended_error() : absl::OkStatus();
 }
 
@@ -61,7 +65,9 @@ History::QueuedWrite::~QueuedWrite() {
 }
 
 History::History(OwnershipPtr ownership, SettledReader read_settled, Condition& became_idle)
-    : ownership_(std::move(ownership)), became_idle_(became_idle), writer_(*ownership_, std::move(read_settled)) {
+    : ownership_(std::move(ownership)),
+      became_idle_(became_idle),
+      writer_(*ownership_, std::move(read_settled), [this] { return is_draining_ || exclusive_count_ > 0; }) {
   ownership_->reserve_tail_for_history();
 }
 
@@ -72,13 +78,18 @@ bool History::is_busy() const {
   return !queue_.empty() && !ownership_->has_ended() && ownership_->get_route().is_write_quorum_reachable();
 }
 
+void History::start_draining() {
+  is_draining_ = true;
+  ownership_->expedite_writes();
+}
+
 void History::preserve_write(std::unique_ptr<QueuedWrite> write, std::optional<ExtentList> prior_extents) {
   tasks_.spawn(run_write_task(std::move(write), std::move(prior_extents)));
 }
 
 SlotWriter::Target History::get_target() const {
   const std::span<const replication::Cut> cuts = control_.list_write_cuts();
-  const Version cut = (FEDPOOL_PLANTED_BUG("snapshot.preserve_in_hidden_slot") ? cuts.back() : cuts.front()).version;
+  const Version cut = (FEDPOOL_PLANTED_BUG("snapshot.preserve_for_hidden_cut") ? cuts.back() : cuts.front()).version;
   return {cuts.front().slot * control_.get_slot_blocks(), cut};
 }
 
@@ -162,8 +173,9 @@ Task<Status> History::preserve_tail(const ExtentList& tail) {
   live_ranges = merge_overlapping_ranges(std::move(live_ranges));
   Runtime& runtime = ownership_->get_runtime();
   // What a settlement has stored on only a majority must get its last copies before anything is released.
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(runtime, slot_ranges.size(), kMaxConcurrentRanges,
-                                                        [&](size_t index) { return writer_.rewrite_blocks(slot_ranges[index]); }));
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_until_failure(runtime, slot_ranges.size(), kMaxConcurrentRanges,
+                                 [&](size_t index) { return writer_.rewrite_blocks(slot_ranges[index]); }));
   co_return co_await run_until_failure(runtime, live_ranges.size(), kMaxConcurrentRanges,
                                        [&](size_t index) { return preserve_range(live_ranges[index]); });
 }
@@ -175,7 +187,8 @@ Task<Status> History::preserve_range(BlockRange blocks) {
     Locations sources{{blocks}};
     if (!FEDPOOL_PLANTED_BUG("snapshot.skip_slot_probe")) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(ownership_->get_runtime(), writer_.get_reader(),
-                                                          control_.get_slot_blocks(), control_.list_write_cuts(), sources));
+                                                          control_.get_slot_blocks(), control_.list_write_cuts(),
+                                                          sources));
     }
     if (const BlockRange holes = find_hole_span(sources); !holes.empty()) {
       FEDPOOL_COVER("snapshot.missing_entry_found");
@@ -202,11 +215,12 @@ Task<Result<ExtentList>> History::read_retained_extents(BlockRange blocks) {
   }
 }
 
-Task<Result<BlockRange>> History::find_trim_prefix(BlockRange blocks) {
+Task<Result<BlockRange>> History::find_trim_prefix(BlockRange blocks, TimePoint deadline) {
   Turn turn(*this, /*is_exclusive=*/true);
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await turn.wait());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await turn.wait(deadline));
   if (control_.list_write_cuts().empty()) co_return blocks;
-  const Result<BlockContents> live = co_await writer_.get_reader()(blocks, QuorumRead::Mode::kAnyVersions, get_target().cut);
+  const Result<BlockContents> live =
+      co_await writer_.get_reader()(blocks, QuorumRead::Mode::kAnyVersions, get_target().cut);
   if (!live.ok()) co_return live.status();
   Locations sources{{blocks}};
   fill_from_live_blocks(sources, live->extents, get_target().cut);

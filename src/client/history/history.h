@@ -21,8 +21,8 @@ class History {
     ~Turn();
 
     // Returns once no exclusive turn precedes this one, or, if it is exclusive itself, none at all. Fails with
-    // kCancelled if the epoch ends.
-    Task<Status> wait();
+    // kCancelled if the epoch ends, or with kDeadlineExceeded.
+    Task<Status> wait(TimePoint deadline = TimePoint::max());
     void make_exclusive();
 
    private:
@@ -57,10 +57,12 @@ class History {
   [[nodiscard]] bool is_active() const { return !queue_.empty() || !control_.list_write_cuts().empty(); }
   // Whether the queue is not empty, and can make progress.
   [[nodiscard]] bool is_busy() const;
+  // The next epoch waits for the queue from now on.
+  void start_draining();
   // Call once the write is committed. `prior_extents` are the versions that it has replaced, if they are known.
   void preserve_write(std::unique_ptr<QueuedWrite> write, std::optional<ExtentList> prior_extents);
   // Returns a nonempty prefix of `blocks` whose preservation takes little time, once the queued writes are preserved.
-  Task<Result<BlockRange>> find_trim_prefix(BlockRange blocks);
+  Task<Result<BlockRange>> find_trim_prefix(BlockRange blocks, TimePoint deadline);
 
   [[nodiscard]] Ownership& get_ownership() const { return *ownership_; }
   // These three require an exclusive turn.
@@ -87,6 +89,7 @@ class History {
   replication::ControlBlock control_;
   IntrusiveList<Turn> queue_;
   size_t exclusive_count_ = 0;
+  bool is_draining_ = false;
   Ownership::Wakeup queue_advanced_{*ownership_};
   TaskScope tasks_;
 };

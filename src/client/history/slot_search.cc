@@ -63,9 +63,9 @@ Task<Status> fill_from_slots(Scheduler& scheduler, const BlockReader& read_block
     if (holes.empty()) break;
     std::vector<ExtentList> slots(std::min(count, cuts.size()));
     const auto probe_slot = [&](size_t index) -> Task<Status> {
-      Result<BlockContents> contents = co_await read_blocks(
-          replication::get_slot_blocks(slot_blocks, cuts[index].slot, holes), QuorumRead::Mode::kVersionsOnly,
-          kMaxVersion);
+      Result<BlockContents> contents =
+          co_await read_blocks(replication::get_slot_blocks(slot_blocks, cuts[index].slot, holes),
+                               QuorumRead::Mode::kVersionsOnly, kMaxVersion);
       if (contents.ok()) slots[index] = std::move(contents->extents);
       co_return contents.status();
     };
@@ -98,6 +98,17 @@ Location join_run(std::span<const Location> run) {
   Location whole = run.front();
   whole.blocks.end = run.back().blocks.end;
   return whole;
+}
+
+bool has_versions(const ExtentList& extents, std::span<const Location> locations) {
+  for (const Location& location : locations) {
+    for (BlockRange rest = location.get_addresses(); !rest.empty();) {
+      const Extent extent = replication::find_extent(extents, rest.begin);
+      if (extent.version != location.version) return false;
+      rest.begin = extent.blocks.end;
+    }
+  }
+  return true;
 }
 
 uint64_t find_batch_end(const Locations& locations, uint64_t max_data_blocks, size_t max_entry_count) {

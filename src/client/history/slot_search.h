@@ -48,6 +48,9 @@ std::vector<std::span<const Location>> divide_into_runs(std::span<const Location
 // Returns the location of a whole run, with its first version.
 Location join_run(std::span<const Location> run);
 
+// Whether `extents` have the version of each location at its addresses.
+bool has_versions(const ExtentList& extents, std::span<const Location> locations);
+
 // Returns the end of a prefix of `locations` that has a limited count of blocks with data, and of locations other than
 // holes.
 uint64_t find_batch_end(const Locations& locations, uint64_t max_data_blocks, size_t max_entry_count);

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "client/quorum/quorum_write.h"
+#include "client/history/history_write.h"
 #include "replication/shaped_store.h"
 #include "runtime/parallel.h"
 
@@ -14,18 +14,15 @@ constexpr Duration kQuorumPollInterval = 50ms;
 
 }  // namespace
 
-SlotWriter::SlotWriter(Ownership& ownership, SettledReader read_settled)
+SlotWriter::SlotWriter(Ownership& ownership, SettledReader read_settled, std::function<bool()> is_urgent)
     : ownership_(ownership),
-      read_blocks_([this, read_settled = std::move(read_settled)](BlockRange blocks, QuorumRead::Mode mode,
-                                                                  Version first_skipped) -> Task<Result<BlockContents>> {
-        RequestOptions options = make_options();
-        options.first_skipped = first_skipped;
+      is_urgent_(std::move(is_urgent)),
+      read_blocks_([this, read_settled = std::move(read_settled)](
+                       BlockRange blocks, QuorumRead::Mode mode, Version first_skipped) -> Task<Result<BlockContents>> {
+        const RequestOptions options{.deadline = ownership_.get_runtime().get_time() + kProgressTimeout,
+                                     .first_skipped = first_skipped};
         co_return co_await read_settled(ownership_, blocks, mode, options);
       }) {}
-
-RequestOptions SlotWriter::make_options() const {
-  return {.deadline = ownership_.get_runtime().get_time() + kProgressTimeout};
-}
 
 Task<Result<Locations>> SlotWriter::list_entries(BlockRange blocks, uint64_t offset) {
   const Result<BlockContents> contents =
@@ -55,16 +52,17 @@ Task<Status> SlotWriter::write_blocks(BlockRange addresses, EntryKind kind, Buff
                 ownership_.get_route().get_config().shard_index());
   }
   if (kind == EntryKind::kZeros && FEDPOOL_PLANTED_BUG("snapshot.preserve_zeros_as_hole")) kind = EntryKind::kHole;
-  ownership_.skip_to_kind(kind);
-  QuorumWrite write(ownership_, addresses, std::move(data), make_options(), QuorumWrite::Purpose::kHistory);
-  co_return co_await write.replicate(QuorumWrite::Goal::kWriteQuorum);
+  HistoryWrite write(ownership_, addresses, kind);
+  if (data.empty() && co_await write.send_reference({}, is_urgent())) co_return absl::OkStatus();
+  co_return co_await write.send_data(std::move(data));
 }
 
 Task<Status> SlotWriter::copy_locations(const Locations& sources, Target target) {
   const std::vector<std::span<const Location>> runs = divide_into_runs(sources);
   co_return co_await run_until_failure(ownership_.get_runtime(), runs.size(), kMaxConcurrentRuns, [&](size_t index) {
     const Location run = join_run(runs[index]);
-    if (run.kind == EntryKind::kData) return copy_data(run, target);
+    if (run.kind == EntryKind::kData)
+      return run.offset == target.offset ? copy_data(run, target) : link_run(runs[index], target);
     return write_blocks({run.blocks.begin + target.offset, run.blocks.end + target.offset}, run.kind);
   });
 }
@@ -81,9 +79,28 @@ Task<Status> SlotWriter::rewrite_blocks(BlockRange addresses) {
   co_return absl::OkStatus();
 }
 
+Task<Status> SlotWriter::link_run(std::span<const Location> run, Target target) {
+  const Location whole = join_run(run);
+  ExtentList sources;
+  for (const Location& source : run) sources.push_back({source.get_addresses(), source.version});
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum());
+  HistoryWrite write(ownership_, {whole.blocks.begin + target.offset, whole.blocks.end + target.offset},
+                     EntryKind::kData);
+  if (co_await write.send_reference(sources, is_urgent())) co_return absl::OkStatus();
+  FEDPOOL_COVER("snapshot.link_needs_data");
+  Result<BlockContents> contents = co_await read_blocks_(whole.get_addresses(), QuorumRead::Mode::kData, target.cut);
+  if (contents.ok() && has_versions(contents->extents, run))
+    co_return co_await write.send_data(std::move(contents->data));
+  // The version of the link must never have other contents, so later ones replace it.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(whole, target));
+  write.commit_as_overwritten();
+  co_return absl::OkStatus();
+}
+
 Task<Status> SlotWriter::copy_data(Location source, Target target) {
   FEDPOOL_COVER("snapshot.data_copied");
-  const Result<BlockContents> contents = co_await read_blocks_(source.get_addresses(), QuorumRead::Mode::kData, target.cut);
+  const Result<BlockContents> contents =
+      co_await read_blocks_(source.get_addresses(), QuorumRead::Mode::kData, target.cut);
   if (contents.ok()) co_return co_await write_contents(*contents, source.offset, target);
   if (!absl::IsDataLoss(contents.status())) co_return contents.status();
   const auto [begin, end] = source.blocks;

@@ -18,8 +18,8 @@ class SlotWriter {
     Version cut = kMaxVersion;
   };
 
-  // `ownership` must outlive this object.
-  SlotWriter(Ownership& ownership, SettledReader read_settled);
+  // `ownership` must outlive this object. `is_urgent` tells whether anything waits for the writes.
+  SlotWriter(Ownership& ownership, SettledReader read_settled, std::function<bool()> is_urgent);
 
   [[nodiscard]] const BlockReader& get_reader() const { return read_blocks_; }
   // Returns the entries of a nonempty prefix of `blocks`, which are relative to `offset`.
@@ -27,18 +27,21 @@ class SlotWriter {
 
   // `data` is empty unless `kind` is kData.
   Task<Status> write_blocks(BlockRange addresses, EntryKind kind, Buffer data = {});
-  // Writes the contents of `sources`, holes included. A block without an intact copy becomes an unreadable entry.
+  // Writes the contents of `sources`, holes included, by reference where it can.
+  // A block without an intact copy becomes an unreadable entry.
   Task<Status> copy_locations(const Locations& sources, Target target);
   // Stores the present contents of `addresses` again, outside the live range.
   Task<Status> rewrite_blocks(BlockRange addresses);
 
  private:
+  Task<Status> link_run(std::span<const Location> run, Target target);
   Task<Status> copy_data(Location source, Target target);
   Task<Status> write_contents(const BlockContents& contents, uint64_t source_offset, Target target);
   Task<Status> wait_for_write_quorum();
-  [[nodiscard]] RequestOptions make_options() const;
+  [[nodiscard]] bool is_urgent() const { return is_urgent_() || ownership_.is_tail_congested(); }
 
   Ownership& ownership_;
+  std::function<bool()> is_urgent_;
   BlockReader read_blocks_;
 };
 

@@ -25,8 +25,11 @@ constexpr Duration kMaxSealCleanupDelay = 60s;
 
 }  // namespace
 
-EpochController::EpochController(ShardLocator& locator, VolumeId volume_id)
-    : state_{locator, volume_id}, epoch_opened_(state_.gateway.runtime), requests_finished_(state_.gateway.runtime) {
+EpochController::EpochController(ShardLocator& locator, VolumeId volume_id, SettledReader read_settled)
+    : state_{locator, volume_id},
+      read_settled_(std::move(read_settled)),
+      epoch_opened_(state_.gateway.runtime),
+      requests_finished_(state_.gateway.runtime) {
   state_.gateway.router.add_owner(state_.owner_id, [this](uint64_t epoch) { return handle_release_request(epoch); });
   tasks_.spawn(run_epochs());
 }
@@ -59,6 +62,12 @@ ScopedIncrement EpochController::extend_epoch() {
   ScopedIncrement extension(extension_count_, &requests_finished_);
   if (turn_renewal_.is_empty()) turn_renewal_.spawn(turn_.hold_while([this] { return extension_count_ > 0; }));
   return extension;
+}
+
+History& EpochController::open_history() {
+  if (!history_) history_ = std::make_unique<History>(ownership_, read_settled_, requests_finished_);
+  has_had_history_ = true;
+  return *history_;
 }
 
 Task<> EpochController::run_epochs() {
@@ -124,6 +133,7 @@ Task<bool> EpochController::acquire_epoch() {
   log_debug("epoch={:x} of shard_index={} volume_id={} granted={:b}: {}", ownership_->get_epoch(),
             ownership_->get_route().get_config().shard_index(), to_number(state_.volume_id), fence.granted.to_ulong(),
             last_failure_.ToString());
+  if (last_failure_.ok() && fence.has_control_block) open_history().resume_history(settlement_.take_held_tail());
   co_return last_failure_.ok();
 }
 
@@ -190,7 +200,9 @@ Task<> EpochController::wait_for_requests() {
   // Writes that wait for a write quorum must not keep new reads waiting; they continue under the next epoch.
   Timer timeout(state_.gateway.runtime, [this] { ownership_->end_epoch(); });
   timeout.start_after(kHandoverTimeout + ownership_->get_route().estimate_write_delay());
-  while (active_count_ > 0) co_await requests_finished_.wait();
+  if (history_) history_->start_draining();
+  while (active_count_ > 0 || (history_ && history_->is_busy())) co_await requests_finished_.wait();
+  history_.reset();
 }
 
 void EpochController::release_epoch() {

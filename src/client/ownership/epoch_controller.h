@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/history/history.h"
 #include "client/ownership/fence_turn.h"
 #include "client/ownership/settlement.h"
 #include "client/ownership/takeover_timer.h"
@@ -16,7 +17,7 @@ class EpochController {
     ScopedIncrement active_count;
   };
 
-  EpochController(ShardLocator& locator, VolumeId volume_id);
+  EpochController(ShardLocator& locator, VolumeId volume_id, SettledReader read_settled);
   ~EpochController();
 
   // Fails with kDeadlineExceeded, or with kNotFound if the volume or the pool is deleted. Each call checks anew.
@@ -29,6 +30,15 @@ class EpochController {
   [[nodiscard]] ScopedIncrement extend_epoch();
 
   Settlement& get_settlement() { return settlement_; }
+  [[nodiscard]] VolumeId get_volume_id() const { return state_.volume_id; }
+  // Returns null unless the epoch has a history that must queue the writes. The result is valid during an admission.
+  [[nodiscard]] History* find_active_history() const {
+    return history_ && history_->is_active() ? history_.get() : nullptr;
+  }
+  // Requires an admission.
+  History& open_history();
+  // As far as the epochs so far have shown.
+  [[nodiscard]] bool has_had_history() const { return has_had_history_; }
 
  private:
   Task<> run_epochs();
@@ -44,9 +54,11 @@ class EpochController {
   Settlement settlement_;
   FenceTurn turn_{state_};
   TakeoverTimer takeover_timer_{state_.gateway};
+  SettledReader read_settled_;
   OwnershipPtr ownership_;     // The latest epoch, until it is released.
   uint64_t fenced_epoch_ = 0;  // The last epoch whose fence had a quorum.
   uint64_t released_epoch_ = 0;
+  bool has_had_history_ = false;
   bool is_serving_ = false;
   bool is_release_requested_ = false;
   bool is_extension_expected_ = false;
@@ -61,6 +73,7 @@ class EpochController {
   Status last_failure_;
   Condition epoch_opened_;
   Condition requests_finished_;
+  std::unique_ptr<History> history_;  // Of the epoch that is being served. Null without a control block.
   TaskScope turn_renewal_;
   TaskScope tasks_;
 };

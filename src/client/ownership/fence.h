@@ -14,6 +14,7 @@ struct FenceOptions {
 
 struct FenceResult : FenceReports {
   bool has_quorum = false;
+  bool has_control_block = false;  // On any member.
   // A member waits for the owner of a lower epoch to hand over.
   bool is_blocked = false;
   uint64_t owner_gateway_id = 0;  // Of a connected owner that a refusal has named.

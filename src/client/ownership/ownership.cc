@@ -61,7 +61,7 @@ void Ownership::end_epoch() {
 
 void Ownership::release_epoch() {
   // The next read-only epoch is not adjacent, and needs a seal anyway. Without a gap, that extends the previous seal.
-  if (is_settled_ && !has_ended_ && uncommitted_writes_.empty() && !route_->is_read_only()) {
+  if (is_tail_empty() && !has_ended_ && !route_->is_read_only()) {
     state_.commit_state.advance_watermark(replication::get_epoch_end(epoch_));
   }
   unreleased_members_.reset();
@@ -84,9 +84,11 @@ void Ownership::record_deletion(size_t member_index) {
   if (is_volume_deleted()) end_epoch();
 }
 
-void Ownership::mark_settled() {
+void Ownership::mark_settled(bool holds_tail) {
   FEDPOOL_CHECK(!is_settled_ && uncommitted_writes_.empty(), "epoch={:x} is settled twice or during a rewrite", epoch_);
   is_settled_ = true;
+  is_tail_held_ = holds_tail;
+  limited_write_count_ = 0;
   advance_watermark();
   if (!has_ended_) state_.committed_versions.clear();
   if (unreleased_members_.any()) schedule_watermark({}, 0);
@@ -95,18 +97,59 @@ void Ownership::mark_settled() {
     state_.locator.search_config();
 }
 
+void Ownership::release_tail() {
+  if (!std::exchange(is_tail_held_, false)) return;
+  advance_watermark();
+  schedule_watermark(route_->get_all(), 0);
+}
+
 void Ownership::start_write(UncommittedWrite& write) {
   FEDPOOL_CHECK(!is_settled_ || has_tail_capacity(), "the tail of epoch={:x} is full at sequence={}", epoch_,
                 last_sequence_);
+  start_history_write(write);
+  ++limited_write_count_;
+  if (deferrable_write_count_ > 0 && is_tail_congested()) expedite_writes();
+}
+
+void Ownership::start_history_write(UncommittedWrite& write) {
   write.version = {epoch_, ++last_sequence_};
+  write.earlier_write_count = limited_write_count_;
   uncommitted_writes_.push_back(write);
-  if (last_sequence_ == replication::kMaxSequence) end_epoch();
+  if (last_sequence_ >= replication::kMaxSequence - 2 * replication::kZeroKindCount) end_epoch();
+}
+
+void Ownership::skip_to_kind(replication::EntryKind kind) {
+  if (kind == replication::EntryKind::kData) return;
+  while (replication::get_entry_kind({{}, get_next_version(), /*is_zero=*/true}) != kind) skip_version();
+}
+
+void Ownership::hold_watermark(UncommittedWrite& hold) {
+  hold = uncommitted_writes_.back();
+  hold.is_hold = hold.is_readable = true;
+  uncommitted_writes_.push_back(hold);
+}
+
+void Ownership::release_watermark(UncommittedWrite& hold) {
+  hold.unlink();
+  advance_watermark();
+  schedule_watermark({}, 0);
+}
+
+void Ownership::reserve_tail_for_history() {
+  max_tail_limit_ = kMaxTailWriteCount / 2.0;
+  tail_limit_ = std::min(tail_limit_, max_tail_limit_);
+}
+
+void Ownership::expedite_writes() {
+  if (deferrable_write_count_ == 0) return;
+  for (EpochWaiter& waiter : waiters_) waiter.expedite_write();
 }
 
 void Ownership::reduce_tail_limit(uint64_t sequence) {
   if (sequence <= reduction_sequence_) return;
   reduction_sequence_ = last_sequence_;
   tail_limit_ = std::max(1.0, std::min<double>(tail_limit_, get_tail_length()) / 2);
+  expedite_writes();
 }
 
 void Ownership::mark_readable(UncommittedWrite& write) {
@@ -117,7 +160,7 @@ void Ownership::commit_write(UncommittedWrite& write) {
   FEDPOOL_CHECK(write.is_linked() && write.version.epoch == epoch_, "sequence={} is no uncommitted write of epoch={:x}",
                 write.version.sequence, epoch_);
   write.unlink();
-  tail_limit_ = std::min<double>(kMaxTailWriteCount, tail_limit_ + 1 / tail_limit_);
+  tail_limit_ = std::min(max_tail_limit_, tail_limit_ + 1 / tail_limit_);
   mark_readable(write);
   advance_watermark();
 }
@@ -125,7 +168,7 @@ void Ownership::commit_write(UncommittedWrite& write) {
 void Ownership::schedule_watermark(MemberSet members, uint64_t block_count) {
   unreleased_members_ |= members;
   unreleased_block_count_ += block_count;
-  if (unreleased_block_count_ >= kMinReleasedBlockCount && uncommitted_writes_.empty() && is_settled_) {
+  if (unreleased_block_count_ >= kMinReleasedBlockCount && is_tail_empty()) {
     send_watermark();
   } else if (!watermark_timer_.is_pending()) {
     watermark_timer_.start_after(kWatermarkDelay);
@@ -136,7 +179,7 @@ void Ownership::send_watermark() {
   if (!is_settled_) return;
   send_release(unreleased_members_, replication::RequestHeader::kIdle);
   // The watermark has not passed the committed writes above an uncommitted one.
-  if (!uncommitted_writes_.empty()) return;
+  if (!is_tail_empty()) return;
   unreleased_members_.reset();
   unreleased_block_count_ = 0;
 }
@@ -152,6 +195,7 @@ bool Ownership::is_readable(Version version) const {
 void Ownership::record_committed_versions() {
   Version after = replication::get_epoch_start(epoch_);
   for (const UncommittedWrite& write : uncommitted_writes_) {
+    if (write.is_hold) continue;  // The next history preserves the whole tail, rewritten or not.
     state_.committed_versions.push_back({after, {epoch_, write.version.sequence - 1}});
     after = write.version;
   }
@@ -161,13 +205,13 @@ void Ownership::record_committed_versions() {
 
 void Ownership::advance_watermark() {
   // After the end of the epoch, abandoned writes are missing from the list.
-  if (!is_settled_ || has_ended_) return;
+  if (!is_settled_ || is_tail_held_ || has_ended_) return;
   state_.commit_state.advance_watermark(
       {epoch_, uncommitted_writes_.empty() ? last_sequence_ : uncommitted_writes_.front().version.sequence - 1});
   if (!uncommitted_writes_.empty() && uncommitted_writes_.front().became_oldest != nullptr) {
     uncommitted_writes_.front().became_oldest->post_step();
   }
-  if (has_tail_capacity()) watermark_advanced_.notify_all();
+  watermark_advanced_.notify_all();
 }
 
 }  // namespace fedpool::client

@@ -4,9 +4,11 @@
 
 #include "client/transport/shard_locator.h"
 #include "replication/commit_state.h"
+#include "replication/control_block.h"
 #include "replication/resumption_record.h"
 #include "replication/resumption_tokens.h"
 #include "replication/version_ranges.h"
+#include "runtime/scoped_increment.h"
 
 namespace fedpool::client {
 
@@ -45,11 +47,15 @@ class EpochWaiter : public ListHook {
   virtual void post_step() = 0;
   // The same, but perhaps at once. That may destroy the waiter and whatever its request owns.
   virtual void run_step() { post_step(); }
+  // Something waits for the watermark, so a deferrable write must be committed now.
+  virtual void expedite_write() {}
 };
 
-// A write that has a version and no write quorum yet.
+// A write that has a version and no write quorum yet, or a hold that keeps the watermark below a version.
 struct UncommittedWrite : ListHook {
   Version version;
+  uint64_t earlier_write_count = 0;  // Of the writes that count toward the tail limit.
+  bool is_hold = false;
   bool is_readable = false;              // A majority has it, and a write quorum is not expected soon.
   EpochWaiter* became_oldest = nullptr;  // If set, woken when the watermark is just below `version`.
 };
@@ -84,7 +90,9 @@ class Ownership : private RouteListener {
   // Tells the members that another gateway may fence, and ends the epoch.
   void release_epoch();
   // Records that no earlier epoch has an unresolved write. From now on, the watermark follows the committed writes.
-  void mark_settled();
+  // With `holds_tail`, it stays below the tail of those epochs until release_tail().
+  void mark_settled(bool holds_tail = false);
+  void release_tail();
 
   // The members last known to count in read quorums.
   [[nodiscard]] MemberSet get_current_members() const { return current_members_; }
@@ -111,6 +119,7 @@ class Ownership : private RouteListener {
 
   // Records that a member has refused a write for lack of space.
   void record_full_member() { has_full_member_ = true; }
+  [[nodiscard]] bool has_full_member() const { return has_full_member_; }
 
   // Whether a rewrite has waited in vain for its write quorum. The later ones then do not wait.
   [[nodiscard]] bool has_delayed_rewrite() const { return has_delayed_rewrite_; }
@@ -126,9 +135,27 @@ class Ownership : private RouteListener {
   // Halves the limit, once per tail, after a replica has lacked the undo space for the write `sequence`. Commits raise
   // it again.
   void reduce_tail_limit(uint64_t sequence);
+  // Leaves half of the limit to the writes of the history, which count toward no limit.
+  void reserve_tail_for_history();
+  // Whether a tenant write may soon wait for the watermark.
+  [[nodiscard]] bool is_tail_congested() const { return static_cast<double>(2 * get_tail_length()) >= tail_limit_; }
+  // Makes the deferrable writes in progress urgent.
+  void expedite_writes();
+  [[nodiscard]] ScopedIncrement count_deferrable_write() { return ScopedIncrement(deferrable_write_count_); }
   Condition& get_watermark_condition() { return watermark_advanced_; }
   // Assigns the next version. The caller must either commit the write or end the epoch.
   void start_write(UncommittedWrite& write);
+  // As start_write(), for a write of the history.
+  void start_history_write(UncommittedWrite& write);
+  // Skips sequences until the next write, if it has no data, is of `kind`.
+  void skip_to_kind(replication::EntryKind kind);
+  // Returns a version that no write will have.
+  Version skip_version() { return {epoch_, ++last_sequence_}; }
+  // Keeps the watermark below the write that has just started. The caller must either release it or end the epoch.
+  void hold_watermark(UncommittedWrite& hold);
+  void release_watermark(UncommittedWrite& hold);
+  [[nodiscard]] Version get_next_version() const { return {epoch_, last_sequence_ + 1}; }
+  // Includes the skipped sequences.
   [[nodiscard]] uint64_t get_write_count() const { return last_sequence_; }
   void mark_readable(UncommittedWrite& write);
   void commit_write(UncommittedWrite& write);
@@ -144,8 +171,11 @@ class Ownership : private RouteListener {
 
   void handle_route_change() override { end_epoch(); }
   [[nodiscard]] uint64_t get_tail_length() const {
-    return uncommitted_writes_.empty() ? 0 : last_sequence_ + 1 - uncommitted_writes_.front().version.sequence;
+    if (is_tail_held_) return limited_write_count_;
+    return uncommitted_writes_.empty() ? 0 : limited_write_count_ - uncommitted_writes_.front().earlier_write_count;
   }
+  // Whether the watermark has passed every write.
+  [[nodiscard]] bool is_tail_empty() const { return is_settled_ && !is_tail_held_ && uncommitted_writes_.empty(); }
   void advance_watermark();
   void send_release(MemberSet members, uint16_t probe_flags) const;
   void record_committed_versions();
@@ -160,9 +190,13 @@ class Ownership : private RouteListener {
   MemberSet deleting_members_;
   bool has_ended_ = false;
   bool is_settled_ = false;
+  bool is_tail_held_ = false;
   bool has_full_member_ = false;
   bool has_delayed_rewrite_ = false;
   uint64_t last_sequence_ = 0;
+  uint64_t limited_write_count_ = 0;  // The writes that count toward the tail limit.
+  size_t deferrable_write_count_ = 0;
+  double max_tail_limit_ = kMaxTailWriteCount;
   double tail_limit_ = kMaxTailWriteCount;
   uint64_t reduction_sequence_ = 0;  // last_sequence_ at the last reduction of tail_limit_.
   // What was written since send_watermark().

@@ -27,6 +27,10 @@ class Settlement {
   // every version of an earlier epoch is settled or void. No other request may run meanwhile.
   Task<Status> settle_epochs(OwnershipPtr ownership, const FenceResult& fence);
 
+  // Returns what the last settlement has found or stored above the watermark, if the volume has a control block. Unless
+  // that is empty, the watermark waits for Ownership::release_tail(). The extents may overlap.
+  ExtentList take_held_tail() { return std::exchange(held_tail_, {}); }
+
   // For a read that needs another settlement, which stores `blocks` again. Ends the epoch, or waits
   // briefly if a settlement has just failed at that. The caller then repeats its request, unless `deadline` has passed.
   Task<Status> request_settlement(Ownership& ownership, BlockRange blocks, TimePoint deadline);
@@ -58,6 +62,8 @@ class Settlement {
   std::vector<BlockRange> deferred_ranges_;
   std::vector<BlockRange> stored_ranges_;
   SettlementPlan plan_;
+  bool has_control_block_ = false;
+  ExtentList held_tail_;
   std::set<uint64_t> own_epochs_;  // Since the oldest tracked write.
   SpaceShortage shortage_;
   bool has_failed_for_space_ = false;

@@ -257,6 +257,22 @@ std::optional<CommitState> plan_seals(const SettlementInput& input, const Settle
   return sealed;
 }
 
+ExtentList list_unreleased_extents(const SettlementInput& input, const RewriteResult& rewrites) {
+  ExtentList extents;
+  for (const Extent& extent : merge_highest_versions(kAllBlocks, make_tail_reports(input.fence))) {
+    if (extent.version > input.commit_state.get_watermark() &&
+        !FEDPOOL_PLANTED_BUG("snapshot.preserve_only_rewrites")) {
+      extents.push_back(extent);
+    }
+  }
+  for (const BlockRange range : rewrites.stored_ranges) {
+    if (!FEDPOOL_PLANTED_BUG("snapshot.preserve_no_rewrite")) {
+      extents.push_back({range, replication::get_next_version(replication::get_epoch_start(input.epoch))});
+    }
+  }
+  return extents;
+}
+
 std::optional<CommitState> plan_deferred_aborts(const CommitState& commit_state, const ExtentList& extents) {
   std::optional<CommitState> sealed;
   for (const Extent& extent : extents) {

@@ -63,6 +63,9 @@ SettlementPlan plan_settlement(const SettlementInput& input);
 std::optional<replication::CommitState> plan_seals(const SettlementInput& input, const SettlementPlan& plan,
                                                    const RewriteResult& rewrites);
 
+// Returns the writes above the watermark, each rewrite as if it had the first version of the epoch. They may overlap.
+ExtentList list_unreleased_extents(const SettlementInput& input, const RewriteResult& rewrites);
+
 // Returns the commit state that a majority must store before a read returns `extents`, if any. It aborts the higher
 // deferred versions of their blocks.
 std::optional<replication::CommitState> plan_deferred_aborts(const replication::CommitState& commit_state,

@@ -13,7 +13,7 @@ struct RequestOptions {
   // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
   bool is_above_rate = false;
   double io_units = 1;
-  uint64_t skipped_sequence = 0;           // Unless it is 0, a read asks for what that write of the epoch has replaced.
+  Version first_skipped = kMaxVersion;     // A read asks for what the writes from this version on have replaced.
   traffic::RequestTrace* trace = nullptr;  // Null except for the reads and writes of tenants.
 };
 

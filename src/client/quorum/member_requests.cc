@@ -22,8 +22,10 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
                 blocks.size() * kBlockBytes <= kIoUnitBytes),
       send_times_(ownership.get_route().get_members().size()) {
   header_.blocks = blocks;
-  header_.version.sequence = options.skipped_sequence;
-  if (options.skipped_sequence != 0) header_.probe_flags |= replication::RequestHeader::kPriorVersions;
+  if (options.first_skipped != kMaxVersion) {
+    header_.probe_flags |= replication::RequestHeader::kPriorVersions;
+    trailer_ = to_text(get_object_bytes(options.first_skipped));
+  }
   if (options.is_above_budget) header_.flags |= replication::RequestHeader::kAboveBudget;
   if (ownership.get_runtime().is_polling_requested()) header_.flags |= replication::RequestHeader::kPolled;
 }
@@ -34,9 +36,15 @@ MemberRequests::~MemberRequests() {
   ownership_.get_state().gateway.router.remove_receiver(first_request_id_);
 }
 
+void MemberRequests::set_link_sources(const ExtentList& sources) {
+  header_.probe_flags |= replication::RequestHeader::kLink;
+  trailer_ = replication::encode_extents(sources);
+}
+
 void MemberRequests::send_request(size_t member_index, const BlockChecksums& checksums, const Buffer& data) {
   PeerChannel& channel = ownership_.get_route().get_channel(member_index);
-  rpc::Link& link = channel.start_request();
+  // The late reply to a deferrable write tells nothing about the server.
+  rpc::Link& link = is_deferrable() ? channel.get_link() : channel.start_request();
   if (link.is_closed() || channel.is_blocked()) {
     failed_.set(member_index);
     return;
@@ -63,9 +71,9 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
                                 const Buffer& data) {
   header_.request_id = first_request_id_ + member_index;
   const Duration send_delay = ownership_.get_state().gateway.router.get_receiver_age(first_request_id_);
-  if (is_timed_ && send_delay < kMaxTimedSendDelay) header_.request_id |= kTimedFlag;
-  if (send_delay < kStallTime) header_.request_id |= kPromptFlag;
-  if (header_.type == replication::FrameType::kWrite) {
+  if (is_timed_ && send_delay < kMaxTimedSendDelay && !is_deferrable()) header_.request_id |= kTimedFlag;
+  if (send_delay < kStallTime && !is_deferrable()) header_.request_id |= kPromptFlag;
+  if (header_.type == replication::FrameType::kWrite && !is_deferrable()) {
     header_.request_id |= kWriteFlag;
     ownership_.get_route().get_channel(member_index).record_sent_write();
   }
@@ -76,7 +84,11 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
   if (ownership_.get_route().get_relocations().in_other_rack[member_index]) {
     header_.flags |= replication::RequestHeader::kNoCopy;
   }
-  replication::send_request(link, header_, checksums, data);
+  if (trailer_.empty()) {
+    replication::send_request(link, header_, checksums, data);
+  } else {
+    replication::send_request(link, header_, to_bytes(trailer_));
+  }
   pending_.set(member_index);
   ++unrefused_count_;
 }

@@ -23,6 +23,12 @@ class MemberRequests : private ReplyReceiver {
   ~MemberRequests() override;
 
   replication::RequestHeader& get_header() { return header_; }
+  [[nodiscard]] BlockRange get_blocks() const { return header_.blocks; }
+  void set_observer(ReplyObserver& observer) { observer_ = &observer; }
+  // Makes a write without data a link. Call it before the first request.
+  void set_link_sources(const ExtentList& sources);
+  // Counts `members` as succeeded without a request.
+  void add_succeeded(MemberSet members) { succeeded_ |= members; }
   // The member must not be pending. It fails at once if its channel is closed or blocked.
   void send_request(size_t member_index, const BlockChecksums& checksums = {}, const Buffer& data = {});
   // Repeats the requests to the pending ones of `members` on their backup links. The first reply counts.
@@ -51,6 +57,9 @@ class MemberRequests : private ReplyReceiver {
   void handle_reply(size_t member_index, replication::Reply& reply) override;
   void handle_channel_close(const PeerChannel& channel) override;
   void send_frame(rpc::Link& link, size_t member_index, const BlockChecksums& checksums, const Buffer& data);
+  [[nodiscard]] bool is_deferrable() const {
+    return (header_.probe_flags & replication::RequestHeader::kDeferrable) != 0;
+  }
   void finish_request(size_t member_index, MemberSet& outcome);
 
   Ownership& ownership_;
@@ -58,6 +67,7 @@ class MemberRequests : private ReplyReceiver {
   ReplyObserver* observer_;
   traffic::RequestTrace* trace_;
   replication::RequestHeader header_;
+  std::string trailer_;  // Replaces the checksums.
   uint64_t first_request_id_;
   bool is_timed_;
   MemberSet pending_;

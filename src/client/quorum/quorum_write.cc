@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/test_hooks.h"
+#include "replication/version_merge.h"
 
 namespace fedpool::client {
 namespace {
@@ -23,6 +24,19 @@ QuorumWrite::QuorumWrite(Ownership& ownership, BlockRange blocks, Buffer data, c
   requests_.get_header().version = uncommitted_.version;
 }
 
+QuorumWrite::QuorumWrite(Ownership& ownership, BlockRange blocks, Buffer data, const RequestOptions& options,
+                         UncommittedWrite& started, MemberSet stored_members)
+    : QuorumOperation(ownership, options),
+      data_(std::move(data)),
+      checksums_(compute_block_checksums(data_)),
+      uncommitted_(started),
+      requests_(ownership, replication::FrameType::kWrite, blocks, options, *this) {
+  uncommitted_.swap_nodes(started);
+  requests_.get_header().version = uncommitted_.version;
+  requests_.get_header().probe_flags |= replication::RequestHeader::kRewrite;
+  requests_.add_succeeded(stored_members);
+}
+
 QuorumWrite::~QuorumWrite() {
   if (!uncommitted_.is_linked()) return;
   // Members that have granted a later epoch ignore the report. That epoch settles the write.
@@ -34,6 +48,39 @@ QuorumWrite& QuorumWrite::replicate(Goal goal) {
   goal_ = goal;
   if (goal == Goal::kReadable) requests_.get_header().probe_flags |= replication::RequestHeader::kRewrite;
   return *this;
+}
+
+void QuorumWrite::request_prior_extents() {
+  prior_reports_ = std::make_unique<PriorReports>();
+  prior_reports_->extents.resize(route_.get_members().size());
+  requests_.get_header().probe_flags |= replication::RequestHeader::kPriorVersions;
+  requests_.set_observer(*this);
+}
+
+void QuorumWrite::observe_reply(replication::FrameType /*request_type*/, size_t member_index,
+                                replication::Reply& reply) {
+  prior_reports_->extents[member_index] = std::move(reply.blocks.extents);
+  prior_reports_->current[member_index] = reply.header.is_current != 0;
+}
+
+std::optional<ExtentList> QuorumWrite::resolve_prior_extents() const {
+  const MemberSet members = requests_.get_succeeded();
+  if (!route_.is_read_quorum(members, members & prior_reports_->current)) return std::nullopt;
+  replication::VersionReports reports;
+  for (const size_t index : MemberIndices(members)) {
+    reports.add_report(index, prior_reports_->extents[index]);
+    if (FEDPOOL_PLANTED_BUG("snapshot.prior_version_from_one_reply")) break;
+  }
+  const replication::CommitState& commit_state = ownership_.get_state().commit_state;
+  ExtentList extents;
+  for (const Extent& extent : merge_highest_versions(requests_.get_blocks(), reports)) {
+    if (extent.version >= get_version()) return std::nullopt;
+    if (commit_state.find_unreadable_blocks(extent) && !FEDPOOL_PLANTED_BUG("snapshot.prior_version_ignores_seals")) {
+      return std::nullopt;
+    }
+    extents.push_back(extent);
+  }
+  return extents;
 }
 
 bool QuorumWrite::advance_state() {

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <optional>
+
 #include "client/quorum/member_requests.h"
 #include "client/quorum/quorum_operation.h"
 
 namespace fedpool::client {
 
 // One write under one version. Destroying it before it has committed ends the epoch, because its outcome is unknown.
-class QuorumWrite final : public QuorumOperation {
+class QuorumWrite final : public QuorumOperation, private ReplyObserver {
  public:
   enum class Goal {
     kWriteQuorum,
@@ -16,7 +18,15 @@ class QuorumWrite final : public QuorumOperation {
 
   // Empty `data` writes zeros. `ownership` must outlive this object.
   QuorumWrite(Ownership& ownership, BlockRange blocks, Buffer data, const RequestOptions& options);
+  // Continues a write of the history, which `stored_members` have already, and takes over its position in the tail.
+  QuorumWrite(Ownership& ownership, BlockRange blocks, Buffer data, const RequestOptions& options,
+              UncommittedWrite& started, MemberSet stored_members);
   ~QuorumWrite() override;
+
+  // Makes the members report what the write replaces. Call it before replicate().
+  void request_prior_extents();
+  // Returns the versions below the write for all its blocks, unless the replies do not show them.
+  [[nodiscard]] std::optional<ExtentList> resolve_prior_extents() const;
 
   // Await the result once. Fails with kCancelled if the epoch ends, and at the deadline with kResourceExhausted if only
   // space is lacking, or else with kDeadlineExceeded. With kReadable, a lack of space ends it sooner.
@@ -28,6 +38,12 @@ class QuorumWrite final : public QuorumOperation {
   [[nodiscard]] bool may_be_stored() const { return !requests_.is_refused_by_all(); }
 
  private:
+  struct PriorReports {
+    absl::InlinedVector<ExtentList, 4> extents;  // By member index.
+    MemberSet current;
+  };
+
+  void observe_reply(replication::FrameType request_type, size_t member_index, replication::Reply& reply) override;
   bool advance_state() override;
   bool handle_timeout() override;
   // Both return true.
@@ -50,6 +66,7 @@ class QuorumWrite final : public QuorumOperation {
   UncommittedWrite uncommitted_;
   MemberRequests requests_;
   std::unique_ptr<MemberRequests> record_syncs_;
+  std::unique_ptr<PriorReports> prior_reports_;
   MemberSet repeated_as_oldest_;
   bool has_reported_missed_quorum_ = false;
 };

@@ -12,7 +12,7 @@ PoolPoller::PoolPoller(GatewayContext& gateway, std::shared_ptr<PoolSession> poo
     : gateway_(gateway),
       pool_(std::move(pool)),
       runner_(runner),
-      manager_(gateway.runtime, gateway.endpoint, consensus::get_pool_group_id(PoolId{pool_->get_layout().pool_id()}),
+      manager_(gateway.runtime, gateway.endpoint, consensus::GroupId{pool_->get_layout().pool_id()},
                {pool_->get_layout().voters().begin(), pool_->get_layout().voters().end()}) {}
 
 void PoolPoller::set_attached(VolumeId volume_id, bool is_attached) {

@@ -68,8 +68,8 @@ Task<Result<Value>> SnapshotReader::run_attempts(std::function<Task<Result<Value
       is_owner_ = true;
       continue;
     }
-    co_await sleep_for(runtime_,
-                       runtime_.get_random().add_jitter(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count)));
+    co_await sleep_for(
+        runtime_, runtime_.get_random().add_jitter(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count)));
   }
 }
 
@@ -151,8 +151,9 @@ Task<Result<Buffer>> SnapshotReader::try_read_blocks(BlockRange blocks) {
   if (runs.size() > 1 || (runs.size() == 1 && join_run(runs.front()).blocks != blocks)) {
     data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
   }
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(
-      runtime_, runs.size(), kMaxConcurrentRuns, [&](size_t index) { return read_run(runs[index], blocks.begin, data); }));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(runtime_, runs.size(), kMaxConcurrentRuns, [&](size_t index) {
+    return read_run(runs[index], blocks.begin, data);
+  }));
   co_return data;
 }
 
@@ -166,14 +167,8 @@ Task<Status> SnapshotReader::read_run(std::span<const Location> run, uint64_t fi
   Result<BlockContents> contents = co_await read_blocks_(whole.get_addresses(), Mode::kData,
                                                          whole.offset == 0 ? list_cuts().front().version : kMaxVersion);
   if (!contents.ok()) co_return contents.status();
-  for (const Location& location : run) {
-    for (BlockRange rest = location.get_addresses(); !rest.empty();) {
-      const Extent extent = replication::find_extent(contents->extents, rest.begin);
-      if (extent.version != location.version && !FEDPOOL_PLANTED_BUG("snapshot.read_without_version_check")) {
-        co_return make_disagreement_error();
-      }
-      rest.begin = extent.blocks.end;
-    }
+  if (!has_versions(contents->extents, run) && !FEDPOOL_PLANTED_BUG("snapshot.read_without_version_check")) {
+    co_return make_disagreement_error();
   }
   if (output.empty()) {
     output = std::move(contents->data);

@@ -100,9 +100,9 @@ Task<Status> clean_part(Runtime& runtime, const TaskPart& part) {
     const TimePoint start_time = runtime.get_time();
     const uint64_t start_block = position.block;
     // A step that waits for a write quorum would delay each handover.
-    const Result<bool> is_complete =
-        (co_await run_with_timeout(runtime, deadline - start_time, run_admitted_step(**session, part, position, deadline)))
-            .value_or(absl::DeadlineExceededError("a step of the cleanup has timed out"));
+    const Result<bool> is_complete = (co_await run_with_timeout(runtime, deadline - start_time,
+                                                                run_admitted_step(**session, part, position, deadline)))
+                                         .value_or(absl::DeadlineExceededError("a step of the cleanup has timed out"));
     const bool may_succeed_later = absl::IsCancelled(is_complete.status()) || absl::IsUnavailable(is_complete.status());
     if (is_complete.ok() ? *is_complete : !may_succeed_later) co_return is_complete.status();
     if (is_complete.ok()) deadline = part.volume.get_request_deadline();

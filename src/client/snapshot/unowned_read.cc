@@ -30,8 +30,8 @@ class UnownedRead final : private ReplyReceiver {
     for (const size_t index : MemberIndices(members)) send_request(FrameType::kProbe, index);
     const TimePoint deadline = gateway_.runtime.get_time() + kProbeTimeout;
     while (true) {
-      const bool is_final = (pending_ & ~route_->find_unresponsive(kStallTime)).none() ||
-                            gateway_.runtime.get_time() >= deadline;
+      const bool is_final =
+          (pending_ & ~route_->find_unresponsive(kStallTime)).none() || gateway_.runtime.get_time() >= deadline;
       if (route_->is_read_quorum(succeeded_, succeeded_)) {
         ExtentList extents = find_agreed_extents();
         if (is_final || std::ranges::count(extents, kMaxVersion, &Extent::version) == 0) {

@@ -18,6 +18,9 @@ inline constexpr Duration kMaxDeadlineExtension = 10min;
 // How often a request calls ShardRoute::has_timed_out() after its deadline.
 inline constexpr Duration kTimeoutPollInterval = 250ms;
 
+// A member that has not answered for this long, beyond its overload, counts toward no quorum.
+inline constexpr Duration kUnreachableSilence = 500ms;
+
 using replication::MemberIndices;
 using replication::MemberSet;
 
@@ -51,6 +54,9 @@ class ShardRoute : public replication::ShardQuorum {
   [[nodiscard]] MemberSet find_congested() const;
   // As find_unresponsive(), without the members whose overload explains their silence.
   [[nodiscard]] MemberSet find_unreachable(Duration timeout) const;
+  [[nodiscard]] bool is_write_quorum_reachable() const {
+    return is_write_quorum(~find_unreachable(kUnreachableSilence));
+  }
   // Returns the members whose disk has stalled, or that have finished no write for `timeout`, or longer in an overload.
   [[nodiscard]] MemberSet find_with_stalled_writes(Duration timeout) const;
   // Returns how long an overload may delay a write quorum, up to a limit. Zero if the quorum is not delayed or

@@ -1,5 +1,7 @@
 #include "client/volume/shard_session.h"
 
+#include <fmt/core.h>
+
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "client/quorum/quorum_write.h"
@@ -10,7 +12,6 @@
 namespace fedpool::client {
 namespace {
 
-constexpr Duration kUnreachableSilence = 500ms;
 constexpr Duration kMinPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 50ms;
 // A write whose client's host is silent for this long stops delaying the next epoch and the other writes of its blocks.
@@ -69,6 +70,9 @@ Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumR
 
 Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
                                                         const RequestOptions& options) {
+  // A retained version is not the present one, so no settlement can store it again.
+  if (options.first_skipped != kMaxVersion)
+    co_return co_await QuorumRead(ownership, blocks, mode, options).read_contents();
   while (!ownership.has_ended() && overtake_preceding_writes(ownership, blocks)) {
     FEDPOOL_COVER("client.read_waits_for_earlier_connection");
     co_await ownership.get_readable_condition().wait();
@@ -140,7 +144,7 @@ Task<> ShardSession::skip_pending_writes(Ownership& ownership, BlockContents& co
     // The write of a closed connection must not take effect after this read.
     if (write != nullptr && !write->may_be_read && write->origin.is_confirmed(fence_number_) &&
         !write->origin.is_disconnected()) {
-      options.skipped_sequence = extent.version.sequence;
+      options.first_skipped = extent.version;
       const Result<BlockContents> prior = co_await QuorumRead(ownership, extent.blocks, mode, options).read_contents();
       const auto is_usable = [&](const Extent& other) {
         return other.version < extent.version && !ownership.get_state().commit_state.find_unreadable_blocks(other);
@@ -248,6 +252,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     attempt_ownership = admission->ownership;
     sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
+    History* const history = epochs_.find_active_history();
+    auto queued_write = history != nullptr ? std::make_unique<History::QueuedWrite>(*history, sent.blocks) : nullptr;
+    if (queued_write) attempt->request_prior_extents();
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     const TimePoint send_time = gateway.runtime.get_time();
     const ScopedIncrement sent_write = count_sent_write();
@@ -256,6 +263,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       progress_.success_time = gateway.runtime.get_time();
       lock->mark_durable(progress_.success_time);
       throttle_.record_success(progress_.success_time - send_time);
+      if (queued_write) history->preserve_write(std::move(queued_write), attempt->resolve_prior_extents());
     }
     if (absl::IsDeadlineExceeded(status)) progress_.timeout_time = gateway.runtime.get_time();
     if (!absl::IsCancelled(status)) co_return status;
@@ -263,6 +271,57 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       throttle_.record_interruption(sent.version.epoch, gateway.runtime.get_time() - send_time);
     }
   }
+}
+
+Task<Status> ShardSession::write_zeroes(BlockRange blocks, RequestOptions options, const RequestOrigin& origin) {
+  const Runtime& runtime = locator_.get_pool().gateway.runtime;
+  const Duration timeout = options.deadline - runtime.get_time();
+  while (blocks.size() > store::kMaxTransferBlocks && epochs_.has_had_history()) {
+    const Result<BlockRange> prefix = co_await find_trim_prefix(blocks, options.deadline);
+    if (should_repeat_read(prefix.status())) continue;
+    FEDPOOL_CO_RETURN_IF_ERROR(prefix.status());
+    if (*prefix == blocks) break;
+    FEDPOOL_COVER("snapshot.trim_divided");
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_blocks({*prefix}, options, origin));
+    blocks.begin = prefix->end;
+    options.deadline = std::max(options.deadline, runtime.get_time() + timeout);
+  }
+  co_return co_await write_blocks({blocks}, options, origin);
+}
+
+Task<Result<BlockRange>> ShardSession::find_trim_prefix(BlockRange blocks, TimePoint deadline) {
+  const Result<EpochController::Admission> admission = co_await admit_history_change(deadline);
+  if (!admission.ok()) co_return admission.status();
+  co_return co_await open_history().find_trim_prefix(blocks, deadline);
+}
+
+Task<Result<EpochController::Admission>> ShardSession::admit_history_change(TimePoint deadline) {
+  if (!is_write_quorum_reachable()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum(deadline));
+  co_return co_await epochs_.admit_request(deadline, /*is_write=*/true);
+}
+
+Task<Result<EpochController::Admission>> ShardSession::prepare_cut(TimePoint deadline) {
+  while (true) {
+    Result<EpochController::Admission> admission = co_await admit_history_change(deadline);
+    if (!admission.ok()) co_return admission;
+    const Status status = co_await decide_deferred_blocks(*admission->ownership, deadline);
+    if (status.ok()) co_return admission;
+    if (!should_repeat_read(status)) co_return status;
+  }
+}
+
+// The first read of a deferred version stores it again or aborts it. After a cut, that would change the snapshot.
+Task<Status> ShardSession::decide_deferred_blocks(Ownership& ownership, TimePoint deadline) {
+  for (BlockRange rest : merge_overlapping_ranges(ownership.get_state().commit_state.list_deferred_ranges())) {
+    while (!rest.empty()) {
+      FEDPOOL_COVER("snapshot.deferred_block_decided");
+      const auto mode = rest.size() == 1 ? QuorumRead::Mode::kData : QuorumRead::Mode::kVersionsOnly;
+      const Result<BlockContents> contents = co_await read_in_epoch(ownership, rest, mode, {deadline});
+      if (!contents.ok()) co_return contents.status();
+      rest.begin = contents->get_blocks().end;
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 Task<> ShardSession::wait_for_lock(RangeLock& lock, RequestOptions& options) {
@@ -296,12 +355,21 @@ Task<Status> ShardSession::wait_for_tail_capacity(Ownership& ownership, RequestO
   const TimePoint start_time = ownership.get_runtime().get_time();
   const ScopedIncrement waiting(tail_waiter_count_);
   const Mutex::Guard lock = co_await tail_queue_.lock();
-  // The oldest write commits or ends the epoch within its own timeout.
-  while (!ownership.has_ended() && !ownership.has_tail_capacity()) co_await ownership.get_watermark_condition().wait();
   // As for a lock, the wait does not count toward the timeout while earlier writes succeed.
-  if (progress_.success_time > start_time) options.deadline += progress_.success_time - start_time;
-  if (has_write_timed_out(options.deadline)) co_return make_write_quorum_error(ownership.get_route());
-  co_return absl::OkStatus();
+  const auto get_deadline = [&] {
+    return options.deadline + (std::max(progress_.success_time, start_time) - start_time);
+  };
+  // The oldest write commits or ends the epoch within its own timeout, but a history may wait for longer.
+  while (!ownership.has_ended() && !ownership.has_tail_capacity() &&
+         !(epochs_.has_had_history() && has_write_timed_out(get_deadline()))) {
+    co_await ownership.get_watermark_condition().wait_until(ownership.get_route().get_check_time(get_deadline()));
+  }
+  options.deadline = get_deadline();
+  if (!has_write_timed_out(options.deadline)) co_return absl::OkStatus();
+  if (!epochs_.has_had_history() || !ownership.has_full_member())
+    co_return make_write_quorum_error(ownership.get_route());
+  co_return absl::ResourceExhaustedError(fmt::format("shard {} has no space for the blocks of a snapshot",
+                                                     ownership.get_route().get_config().shard_index()));
 }
 
 Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions options) {
@@ -389,11 +457,6 @@ Task<Status> ShardSession::queue_for_write_quorum(TimePoint deadline) {
   const Mutex::Guard lock = co_await write_quorum_queue_.lock();
   if (is_write_quorum_reachable()) co_return absl::OkStatus();
   co_return co_await wait_for_write_quorum(deadline);
-}
-
-bool ShardSession::is_write_quorum_reachable() const {
-  const ShardRoute& route = *locator_.get_route();
-  return route.is_write_quorum(~route.find_unreachable(kUnreachableSilence));
 }
 
 // A write that cannot be acknowledged is not sent, so that it leaves the stored data and the watermark alone.

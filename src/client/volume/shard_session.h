@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "client/ownership/epoch_controller.h"
 #include "client/volume.h"
 #include "client/volume/range_lock.h"
@@ -22,10 +24,13 @@ struct ShardWrite {
 // Linearizable access to the blocks of one volume within one shard, across epochs. Errors are those of Volume.
 class ShardSession {
  public:
-  ShardSession(ShardLocator& locator, VolumeId volume_id) : locator_(locator), epochs_(locator, volume_id) {}
+  ShardSession(ShardLocator& locator, VolumeId volume_id)
+      : locator_(locator), epochs_(locator, volume_id, std::bind_front(&ShardSession::read_in_epoch, this)) {}
 
   Task<Result<BlockContents>> read_blocks(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options);
   Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
+  // As write_blocks() without data. Divides a range whose former contents a snapshot needs.
+  Task<Status> write_zeroes(BlockRange blocks, RequestOptions options, const RequestOrigin& origin);
   // If true, `blocks` had never been written at an instant during the call. False may also mean that this is unknown.
   Task<Result<bool>> is_unwritten(BlockRange blocks, RequestOptions options);
   // Fences the shard unless an epoch is open.
@@ -36,8 +41,18 @@ class ShardSession {
   // unnoticed, so no write that is pending by now takes effect after a later read, unless its origin is confirmed anew.
   void record_new_connection();
 
+  // Returns an admission once a write quorum is reachable.
+  Task<Result<EpochController::Admission>> admit_history_change(TimePoint deadline);
+  // The same, for an epoch in which no deferred block is undecided.
+  Task<Result<EpochController::Admission>> prepare_cut(TimePoint deadline);
+  // Requires an admission.
+  History& open_history() { return epochs_.open_history(); }
+
+  [[nodiscard]] ShardLocator& get_locator() const { return locator_; }
+  [[nodiscard]] VolumeId get_volume_id() const { return epochs_.get_volume_id(); }
+  [[nodiscard]] bool has_open_epoch() const { return epochs_.can_start_request(); }
   [[nodiscard]] bool is_read_quorum_reachable() const;
-  [[nodiscard]] bool is_write_quorum_reachable() const;
+  [[nodiscard]] bool is_write_quorum_reachable() const { return locator_.get_route()->is_write_quorum_reachable(); }
   // Returns once a write quorum is reachable and all earlier calls have returned.
   Task<Status> queue_for_write_quorum(TimePoint deadline);
   [[nodiscard]] bool has_write_timed_out(TimePoint deadline) const {
@@ -63,6 +78,8 @@ class ShardSession {
                                             const RequestOptions& options);
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                            const RequestOptions& options);
+  Task<Status> decide_deferred_blocks(Ownership& ownership, TimePoint deadline);
+  Task<Result<BlockRange>> find_trim_prefix(BlockRange blocks, TimePoint deadline);
   // For the writes of `blocks` that precede a connection: invalidates the running checks of their origins, and returns
   // whether one of them has been sent and is not readable yet.
   bool overtake_preceding_writes(const Ownership& ownership, BlockRange blocks);

@@ -23,6 +23,13 @@ BlockRange get_covering_blocks(uint64_t offset, uint64_t length) {
 
 }  // namespace
 
+Result<Buffer> join_buffers(Result<BufferList> buffers, uint64_t length) {
+  if (!buffers.ok()) return buffers.status();
+  ByteQueue bytes;
+  for (Buffer& buffer : *buffers) bytes.push(std::move(buffer));
+  return bytes.take_bytes(length);
+}
+
 void StripedVolume::grow_map(VolumeMap map) {
   if (map.get_size_bytes() > map_.get_size_bytes()) map_ = std::move(map);
 }
@@ -47,6 +54,12 @@ bool StripedVolume::verify_map(const proto::PoolLayout& layout, uint64_t rebuild
 void StripedVolume::add_connection() {
   pool_->get_reporter().add_connection(volume_id_);
   sessions_.record_new_connection();
+  if (connection_count_++ == 0 && attachment_listener_) attachment_listener_(true);
+}
+
+void StripedVolume::remove_connection() {
+  pool_->get_reporter().remove_connection(volume_id_);
+  if (--connection_count_ == 0 && attachment_listener_) attachment_listener_(false);
 }
 
 StripedVolume::PieceLayout StripedVolume::make_piece_layout(uint64_t offset, uint64_t length, bool is_write) const {
@@ -96,18 +109,17 @@ Task<Status> StripedVolume::write_piece(VolumeRequest& request, uint32_t shard_i
   while (std::optional<Task<>> wait = admission.advance_stage()) co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(admission.get_status());
   pool_->get_reporter().record_shard_units(shard_index, count_io_units(write.data.size()));
-  Status status =
-      co_await admission.get_session().write_blocks(std::move(write), admission.get_options(), *request.origin);
+  ShardSession& session = admission.get_session();
+  Task<Status> operation = write.data.empty()
+                               ? session.write_zeroes(write.blocks, admission.get_options(), *request.origin)
+                               : session.write_blocks(std::move(write), admission.get_options(), *request.origin);
+  Status status = co_await operation;
   if (status.ok()) pool_->get_write_outage_time().reset();
   co_return status;
 }
 
 Task<Result<Buffer>> StripedVolume::read(uint64_t offset, uint64_t length) {
-  Result<BufferList> buffers = co_await read_buffers(offset, length);
-  if (!buffers.ok()) co_return buffers.status();
-  ByteQueue bytes;
-  for (Buffer& buffer : *buffers) bytes.push(std::move(buffer));
-  co_return bytes.take_bytes(length);
+  co_return join_buffers(co_await read_buffers(offset, length), length);
 }
 
 Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t length) {
@@ -207,36 +219,54 @@ Task<Status> StripedVolume::write_zero_blocks(VolumeRequest& request, const std:
 Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64_t offset, uint64_t length) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
   const ScopedIncrement in_progress(request_count_);
-  length = std::min(length, kMaxAllocationStripes * map_.get_stripe_blocks() * kBlockBytes);
+  std::optional<traffic::PendingRequest> pending;
+  // Members answer from memory, so the budget is not charged. Their replies load the links and this thread.
+  const auto probe_shard = [&](ShardRange range) -> Task<Result<ExtentList>> {
+    const uint64_t max_extent_count = std::min<uint64_t>(range.blocks.size(), replication::kMaxListedExtents);
+    const auto permit = co_await acquire_read_permit(*pool_, sessions_.find_session(range.shard_index),
+                                                     max_extent_count * sizeof(Extent));
+    if (!pending) {
+      pending.emplace(traffic_.get_tracker(), traffic_.get_budget(), nullptr, 0).io_units =
+          map_.map_range(get_covering_blocks(offset, clip_described_length(length))).size();
+    }
+    const RequestOptions options{get_request_deadline()};
+    const Result<ShardSession*> session = co_await sessions_.open_session(range.shard_index, options.deadline);
+    if (!session.ok()) co_return session.status();
+    Result<BlockContents> contents =
+        co_await (*session)->read_blocks(range.blocks, QuorumRead::Mode::kVersionsOnly, options);
+    if (!contents.ok()) co_return contents.status();
+    co_return std::move(contents->extents);
+  };
+  Result<std::vector<AllocationExtent>> allocation = co_await describe_range(offset, length, probe_shard);
+  if (allocation.ok()) {
+    pending->unlink();
+  } else {
+    pending->io_units = 0;
+    pending->record_result(allocation.status());
+  }
+  co_return allocation;
+}
+
+uint64_t StripedVolume::clip_described_length(uint64_t length) const {
+  return std::min(length, kMaxAllocationStripes * map_.get_stripe_blocks() * kBlockBytes);
+}
+
+Task<Result<std::vector<AllocationExtent>>> StripedVolume::describe_range(
+    uint64_t offset, uint64_t length, std::function<Task<Result<ExtentList>>(ShardRange)> list_extents) {
+  length = clip_described_length(length);
   const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
   std::map<uint32_t, ExtentList> extents_by_shard;
   size_t zero_shard_count = 0;
-  std::optional<traffic::PendingRequest> pending;
-  // Members answer from memory, so the budget is not charged. Their replies load the links and this thread.
-  const auto probe_shard = [&](size_t index) -> Task<Status> {
-    const uint64_t max_extent_count = std::min<uint64_t>(ranges[index].blocks.size(), replication::kMaxListedExtents);
-    const auto permit = co_await acquire_read_permit(*pool_, sessions_.find_session(ranges[index].shard_index),
-                                                     max_extent_count * sizeof(Extent));
-    if (!pending) pending.emplace(traffic_.get_tracker(), traffic_.get_budget(), nullptr, 0).io_units = ranges.size();
-    const RequestOptions options{pool_->get_runtime().get_time() + request_timeout_};
-    const Result<ShardSession*> session = co_await sessions_.open_session(ranges[index].shard_index, options.deadline);
-    if (!session.ok()) co_return session.status();
-    Result<BlockContents> contents =
-        co_await (*session)->read_blocks(ranges[index].blocks, QuorumRead::Mode::kVersionsOnly, options);
-    if (!contents.ok()) co_return contents.status();
+  const auto list_shard = [&](size_t index) -> Task<Status> {
+    Result<ExtentList> extents = co_await list_extents(ranges[index]);
+    if (!extents.ok()) co_return extents.status();
     zero_shard_count +=
-        contents->get_blocks() == ranges[index].blocks && std::ranges::all_of(contents->extents, &Extent::is_zero);
-    extents_by_shard[ranges[index].shard_index] = std::move(contents->extents);
+        extents->back().blocks.end == ranges[index].blocks.end && std::ranges::all_of(*extents, &Extent::is_zero);
+    extents_by_shard[ranges[index].shard_index] = *std::move(extents);
     co_return absl::OkStatus();
   };
-  const Status status =
-      co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, probe_shard);
-  if (!status.ok()) {
-    pending->io_units = 0;
-    pending->record_result(status);
-    co_return status;
-  }
-  pending->unlink();
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, list_shard));
 
   if (zero_shard_count == ranges.size()) co_return std::vector{AllocationExtent{length, true}};
   std::vector<AllocationExtent> allocation;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -38,7 +39,7 @@ class StripedVolume final : public Volume, public MapHolder {
   }
   Task<> wait_for_attachment_report() override { return pool_->get_reporter().wait_for_attachment_report(); }
   void add_connection() override;
-  void remove_connection() override { pool_->get_reporter().remove_connection(volume_id_); }
+  void remove_connection() override;
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
   Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;
@@ -47,7 +48,8 @@ class StripedVolume final : public Volume, public MapHolder {
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override;
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
 
- private:
+  // The rest of the public interface is for the volume's snapshots and their tasks.
+
   // The part of a request that lies in one stripe.
   struct Piece {
     ShardRange target;
@@ -68,13 +70,29 @@ class StripedVolume final : public Volume, public MapHolder {
 
   [[nodiscard]] PieceLayout make_piece_layout(uint64_t offset, uint64_t length, bool is_write) const;
   [[nodiscard]] Piece get_piece(const PieceLayout& layout, size_t index) const;
+  [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
+  // Describes a nonempty prefix of the range, given the extents of a nonempty prefix of its part in each shard.
+  Task<Result<std::vector<AllocationExtent>>> describe_range(
+      uint64_t offset, uint64_t length, std::function<Task<Result<ExtentList>>(ShardRange)> list_extents);
+  [[nodiscard]] PoolSession& get_pool() const { return *pool_; }
+  [[nodiscard]] VolumeId get_volume_id() const { return volume_id_; }
+  [[nodiscard]] TimePoint get_request_deadline() const { return pool_->get_runtime().get_time() + request_timeout_; }
+  // The sessions stay valid while the result exists.
+  [[nodiscard]] ScopedIncrement count_request() { return ScopedIncrement(request_count_); }
+  Task<Result<ShardSession*>> open_session(uint32_t shard_index) {
+    return sessions_.open_session(shard_index, get_request_deadline());
+  }
+  // `listener` is called with true for the first connection, and with false after the last.
+  void set_attachment_listener(std::function<void(bool)> listener) { attachment_listener_ = std::move(listener); }
+
+ private:
   // `writer` is null for a read.
   VolumeRequest start_request(const RequestOrigin* writer, uint64_t payload_bytes);
   // Returns the task `operation(index)` for a single piece, or else one that runs `count` of them. If `operation` is a
   // coroutine, it must outlive the task.
   template <typename Operation>
   Task<Status> run_pieces(size_t count, const Operation& operation);
-  [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
+  [[nodiscard]] uint64_t clip_described_length(uint64_t length) const;
   Task<Status> read_piece(VolumeRequest& request, Piece piece, Buffer& output);
   Task<Status> write_piece(VolumeRequest& request, uint32_t shard_index, ShardWrite write, double io_units);
   // The references must outlive the tasks.
@@ -88,11 +106,16 @@ class StripedVolume final : public Volume, public MapHolder {
   VolumeMap map_;
   uint64_t layout_revision_;  // The map was valid in this revision.
   bool is_map_lost_ = false;
+  size_t connection_count_ = 0;
+  std::function<void(bool)> attachment_listener_;
   size_t request_count_ = 0;  // In progress.
   Duration request_timeout_;
   ShardSessions sessions_{*pool_, volume_id_};
   UnwrittenShardFinder unwritten_shard_finder_{pool_->get_runtime(), map_,
                                                std::bind_front(&StripedVolume::is_unwritten, this)};
 };
+
+// Returns the result of Volume::read_buffers() as that of Volume::read().
+Result<Buffer> join_buffers(Result<BufferList> buffers, uint64_t length);
 
 }  // namespace fedpool::client

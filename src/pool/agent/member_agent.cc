@@ -209,25 +209,25 @@ std::optional<PoolId> MemberAgent::find_pool_id(std::string_view pool_name) cons
   return std::nullopt;
 }
 
-Task<Result<uint64_t>> MemberAgent::record_layout(proto::ShardConfig config, VolumeId volume_id,
-                                                  uint64_t min_block_count) {
-  if (FEDPOOL_PLANTED_BUG("pool.write_before_layout")) co_return min_block_count;
+Task<Result<replication::VolumeAddresses>> MemberAgent::record_layout(proto::ShardConfig config, VolumeId volume_id,
+                                                                      BlockRange blocks, bool is_zero) {
+  if (FEDPOOL_PLANTED_BUG("pool.write_before_layout")) co_return replication::VolumeAddresses{blocks.end};
   // Short, because a fence waits for the write.
   const TimePoint deadline = context_.server.runtime.get_time() + 500ms;
   for (bool has_changed = true; has_changed; has_changed = co_await context_.catalog_changed.wait_until(deadline)) {
     const auto pool = pools_.find(PoolId{config.pool_id()});
     if (pool == pools_.end()) break;
-    const uint64_t block_count = pool->second.get_block_count(volume_id, config.shard_index());
-    if (block_count >= min_block_count) {
+    const replication::VolumeAddresses addresses = pool->second.get_addresses(volume_id, config.shard_index());
+    if (addresses.admits_write(blocks, is_zero)) {
       layout_store_.save_config(config);
       FEDPOOL_CO_RETURN_IF_ERROR(co_await layout_store_.flush(pool->first));
-      co_return block_count;
+      co_return addresses;
     }
     FEDPOOL_COVER("pool.write_awaits_catalog");
     pool->second.fetch_catalog(config);
   }
   co_return absl::UnavailableError(
-      fmt::format("the catalog lacks volume_id={} with block_count={}", to_number(volume_id), min_block_count));
+      fmt::format("the catalog lacks volume_id={} with block_count={}", to_number(volume_id), blocks.end));
 }
 
 void MemberAgent::admit_grant(const proto::Grant& grant) {

@@ -58,7 +58,8 @@ class MemberAgent {
 
   market::LedgerHooks make_ledger_hooks(std::function<void()> handle_ledger_change);
   // Implements replication::LayoutRecorder.
-  Task<Result<uint64_t>> record_layout(proto::ShardConfig config, VolumeId volume_id, uint64_t min_block_count);
+  Task<Result<replication::VolumeAddresses>> record_layout(proto::ShardConfig config, VolumeId volume_id,
+                                                           BlockRange blocks, bool is_zero);
   void admit_grant(const proto::Grant& grant);
   Task<> release_grant(proto::Grant grant);
   bool describe_grant(proto::MovableGrant& listing) const;

@@ -164,9 +164,10 @@ Task<> PoolMember::fetch_catalog_from(proto::ServerRef server) {
   if (response.ok()) adopt_catalog(response->part().catalog());
 }
 
-uint64_t PoolMember::get_block_count(VolumeId volume_id, uint32_t shard_index) const {
-  if (volume_id >= volumes_->next_id) return 0;
-  return count_shard_blocks(context_.layout_store.load_volume(pool_id_, volume_id), shard_index);
+replication::VolumeAddresses PoolMember::get_addresses(VolumeId volume_id, uint32_t shard_index) const {
+  if (volume_id >= volumes_->next_id) return {};
+  const proto::VolumeLayout volume = context_.layout_store.load_volume(pool_id_, volume_id);
+  return {count_shard_blocks(volume, shard_index), volume.slot_blocks()};
 }
 
 void PoolMember::adopt_catalog(proto::PoolLayout catalog) {

@@ -53,7 +53,7 @@ class PoolMember {
   void fetch_catalog(const proto::ShardConfig& config);
   [[nodiscard]] uint64_t get_catalog_revision() const { return catalog_revision_; }
   // Returns 0 if the catalog lacks the volume.
-  [[nodiscard]] uint64_t get_block_count(VolumeId volume_id, uint32_t shard_index) const;
+  [[nodiscard]] replication::VolumeAddresses get_addresses(VolumeId volume_id, uint32_t shard_index) const;
   // May omit the grants that are unchanged since the report `base_sequence`.
   [[nodiscard]] proto::MemberReport make_report(uint64_t base_sequence = 0);
   void schedule_report();

@@ -35,6 +35,7 @@ bool SnapshotManager::is_any_locked(const VolumeIds& volume_ids) const {
 proto::SnapshotTask SnapshotManager::make_task(proto::SnapshotTask::Kind kind, uint64_t revision) const {
   proto::SnapshotTask task;
   task.set_pool_id(context_.state.get_header().pool_id());
+  task.set_pool_name(context_.state.get_header().name());
   task.set_kind(kind);
   task.set_revision(revision);
   return task;

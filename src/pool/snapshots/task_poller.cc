@@ -17,13 +17,18 @@ TaskPoller::TaskPoller(Runtime& runtime, rpc::Endpoint& endpoint, consensus::Lea
       pool_id_(pool_id),
       runner_(runner),
       list_volumes_(std::move(list_volumes)) {
-  tasks_.spawn(poll_manager());
+  restart_poll();
+}
+
+void TaskPoller::restart_poll() {
+  poll_.cancel_all();
+  poll_.spawn(poll_manager());
 }
 
 Task<> TaskPoller::poll_manager() {
   proto::PollTasksRequest request;
   request.set_pool_id(to_number(pool_id_));
-  request.set_runner_id(runtime_.get_random().draw_below(UINT64_MAX));
+  request.set_runner_id(runner_id_);
   while (true) {
     request.clear_volume_ids();
     for (const VolumeId volume_id : list_volumes_()) request.add_volume_ids(to_number(volume_id));

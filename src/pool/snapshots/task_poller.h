@@ -23,6 +23,10 @@ class TaskPoller {
   TaskPoller(Runtime& runtime, rpc::Endpoint& endpoint, consensus::LeaderClient& manager, PoolId pool_id,
              TaskRunner& runner, VolumeLister list_volumes);
 
+  // Abandons the present poll, so that the manager learns of a change of the volumes at once.
+  void restart_poll();
+  [[nodiscard]] bool has_running_tasks() const { return !running_task_ids_.empty(); }
+
  private:
   Task<> poll_manager();
   rpc::ResponseTask<proto::PollTasksRequest> send_poll(const proto::PollTasksRequest& request);
@@ -35,7 +39,9 @@ class TaskPoller {
   TaskRunner& runner_;
   VolumeLister list_volumes_;
   std::set<uint64_t> running_task_ids_;
+  uint64_t runner_id_ = runtime_.get_random().draw_below(UINT64_MAX);
   TaskScope tasks_;
+  TaskScope poll_;
 };
 
 }  // namespace fedpool::pool

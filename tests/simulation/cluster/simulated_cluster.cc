@@ -4,6 +4,7 @@
 
 #include "admin/cluster_recovery.h"
 #include "base/server_ref.h"
+#include "client/server_task_runner.h"
 #include "directory/cluster_record.h"
 #include "replication/config_transitions.h"
 #include "runtime/parallel.h"
@@ -102,6 +103,7 @@ SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
                                 .secret = secret_,
                                 .host_id = static_cast<uint32_t>(kFirstHostId + server_index),
                                 .write_cost = options_.write_cost};
+  options.factories.make_task_runner = client::make_server_task_runner;
   ServerHardware hardware = options_.hardware;
   if (options_.configure_server) options_.configure_server(server_index, options, hardware);
   SimulatedServer& server = servers_.emplace_back(simulation_, std::move(options), hardware);

@@ -242,7 +242,7 @@ class SnapshotCluster {
  private:
   ClusterOptions add_runners(ClusterOptions options) {
     options.configure_server = [this](size_t /*index*/, server::ServerOptions& server, ServerHardware& /*hardware*/) {
-      server.factories.make_task_runner = [this](Runtime& runtime, rpc::Endpoint& /*endpoint*/) {
+      server.factories.make_task_runner = [this](Runtime& runtime, const server::ServerOptions& /*options*/) {
         return std::make_unique<FakeRunner>(runtime, shards, "server");
       };
     };
@@ -253,7 +253,8 @@ class SnapshotCluster {
 class Snapshots : public testing::Test, public SnapshotCluster {};
 
 TEST(SnapshotsWithoutARunner, AreUnimplementedAndChangeNothing) {
-  SimulatedCluster cluster;
+  SimulatedCluster cluster({.configure_server = [](size_t /*index*/, server::ServerOptions& server,
+                                                   ServerHardware& /*hardware*/) { server.factories = {}; }});
   const PoolId pool_id = cluster.create_pool();
   const std::string volume = cluster.get_pool_layout(pool_id).volumes(0).SerializeAsString();
   auto manager = make_manager_client(cluster, pool_id, cluster.get_admin_process(), cluster.get_admin_endpoint());

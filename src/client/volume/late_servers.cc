@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kMinLateFraction = 0.03;
 constexpr double kMinRatioToMedian = 4;
-constexpr Duration kUnreachableSilence = 1s;
+constexpr Duration kLateSilence = 1s;
 
 }  // namespace
 
@@ -24,7 +24,7 @@ std::vector<ServerId> find_late_servers(const std::map<uint32_t, ShardLocator>& 
       // The backlog of a single pause stays in the histogram for several half-lives.
       const RecentLatencies& latencies = channel.get_latencies();
       if (latencies.get_maximum() > p99) entry->second = latencies.get_fraction_above(p99, now);
-      if (channel.is_unresponsive(kUnreachableSilence, now)) entry->second = 1;
+      if (channel.is_unresponsive(kLateSilence, now)) entry->second = 1;
       fractions.push_back(entry->second);
     }
   }

@@ -133,15 +133,22 @@ Task<Status> CheckedVolume::run_request(SimulatedGateway& gateway, TenantRequest
 
 Task<Status> CheckedVolume::run_request(BlockConnection& connection, const ConnectionRecord& record,
                                         TenantRequest request) {
-  HistoryOperation operation{
-      .first_sector = request.first_sector,
-      .values = std::vector(request.sector_count, request.type == TenantRequest::Type::kWrite ? ++last_value_ : 0),
-      .start_time = to_history_time(context_.simulation.get_time()),
-      .client = record.gateway_name,
-      .connection_index = record.index};
+  const uint64_t value = request.type == TenantRequest::Type::kWrite ? start_times_.size() : 0;
+  if (value != 0) start_times_.push_back(context_.simulation.get_time());
+  HistoryOperation operation{.first_sector = request.first_sector,
+                             .values = std::vector(request.sector_count, value),
+                             .start_time = to_history_time(context_.simulation.get_time()),
+                             .client = record.gateway_name,
+                             .connection_index = record.index};
   if (request.is_write()) return run_write(connection, std::move(operation));
   if (request.type == TenantRequest::Type::kRead) return run_read(connection, std::move(operation));
   return run_allocation_query(connection, std::move(operation));
+}
+
+TimePoint CheckedVolume::get_start_time(uint64_t value) const {
+  FEDPOOL_CHECK(value < start_times_.size(), "malformed data: no request has written value={} to {}", value,
+                get_name());
+  return start_times_[value];
 }
 
 ConnectionRecord& CheckedVolume::add_connection(ConnectionRecord record) {

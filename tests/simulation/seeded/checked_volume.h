@@ -41,7 +41,11 @@ class CheckedVolume {
   Task<Status> run_request(BlockConnection& connection, const ConnectionRecord& record, TenantRequest request);
   // Assigns the index. The caller keeps the result up to date.
   ConnectionRecord& add_connection(ConnectionRecord record);
+  // Adds a read that the caller has made itself.
+  void add_read(HistoryOperation read) { history_.push_back(std::move(read)); }
   void check_history();
+  // Returns when the write of `value` started, or the start of the run for zeros.
+  [[nodiscard]] TimePoint get_start_time(uint64_t value) const;
 
   [[nodiscard]] PoolId get_pool_id() const { return pool_id_; }
   [[nodiscard]] const std::string& get_name() const { return layout_.name(); }
@@ -85,7 +89,7 @@ class CheckedVolume {
   client::VolumeMap map_;
   TenantConnection origin_;
   std::deque<ConnectionRecord> connections_;
-  uint64_t last_value_ = 0;
+  std::vector<TimePoint> start_times_{TimePoint()};  // By value.
   std::vector<HistoryOperation> started_writes_;
   std::vector<HistoryOperation> history_;
 };

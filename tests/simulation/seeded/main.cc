@@ -124,6 +124,7 @@ int main(int argument_count, char** arguments) {
                                                                {"late_volumes", kLateVolumes},
                                                                {"failed_writes", kFailedWrites},
                                                                {"full_disks", kFullDisks},
+                                                               {"snapshots", kSnapshots},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};

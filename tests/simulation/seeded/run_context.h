@@ -9,6 +9,8 @@
 
 namespace fedpool::simulation {
 
+class SnapshotWorkload;
+
 // A disk has lost what it stored between two times.
 struct Rollback {
   const SimulatedServer* server;
@@ -81,6 +83,8 @@ struct RunContext {
   // For the clients of the front ends.
   std::map<PoolId, proto::PoolCredential> credentials;
   size_t client_count = 0;
+  // Null unless the scenario has snapshots.
+  SnapshotWorkload* snapshots = nullptr;
   // Notified shortly before a fault starts, and when it ends.
   Condition fault_changed{simulation};
 };

@@ -134,6 +134,20 @@ void plan_random_outage(Scenario& scenario, Random& random) {
   }
 }
 
+void apply_focus(Scenario& scenario, Focus focus, Random& random);
+
+void plan_snapshots(Scenario& scenario, Random& random) {
+  using enum Focus;
+  const Focus focus =
+      draw_value(random, {kNone,           kNone,         kNone,          kNone,        kFailedWrites,   kFailedWrites,
+                          kFailedWrites,   kFailedWrites, kSlowTakeovers, kTwoCopies,   kDamagedBlocks,  kRemovals,
+                          kLostRacks,      kLostRacks,    kAbsentRacks,   kOldDisks,    kSilenceInMoves, kContention,
+                          kSingleFailures, kConnections,  kLostVoters,    kSlowRepairs, kSmallGroups,    kIdentities});
+  apply_focus(scenario, focus, random);
+  scenario.has_snapshots = true;
+  scenario.pools[0].capacity_bytes += kSecondVolumeBytes;
+}
+
 void apply_focus(Scenario& scenario, Focus focus, Random& random) {
   ClusterOptions& cluster = scenario.cluster;
   switch (focus) {
@@ -141,6 +155,8 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       if (random.draw_bool(0.1)) cluster.gateway_count = draw_between(random, 4, 6);
       if (!scenario.is_single_failure() && random.draw_bool(0.3)) plan_random_outage(scenario, random);
       break;
+    case Focus::kSnapshots:
+      return plan_snapshots(scenario, random);
     case Focus::kAbsentRacks:
       return plan_absent_rack(scenario, random);
     case Focus::kSlowRepairs:
@@ -367,6 +383,7 @@ std::string describe_scenario(const Scenario& scenario) {
                                  scenario.cluster.gateway_count, kOverlapNames.at(to_number(scenario.overlap)));
   for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
   if (!scenario.cluster.write_cost) text += " true_write_cost";
+  if (scenario.has_snapshots) text += " snapshots";
   if (scenario.has_front_ends) text += " front_ends";
   if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;

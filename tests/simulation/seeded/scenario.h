@@ -46,6 +46,7 @@ enum class Focus {
   kRestoredHosts,   // The same with whole hosts and failed host records. Some seeds show a known issue.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
   kFullDisks,       // Full volumes with only the undo space of sold-out servers, and gateways that crash.
+  kSnapshots,       // Snapshots of two volumes are created, read and deleted, in a scenario of another focus.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.
@@ -75,6 +76,8 @@ enum class OutageStep {
   kDestroyMembers,  // Every reachable one. This exceeds the fault model, so the run ends with the outage.
 };
 
+inline constexpr uint64_t kSecondVolumeBytes = 128 * kBlockBytes;
+
 // The parameters that a seed draws before its run starts.
 struct Scenario {
   ClusterOptions cluster;
@@ -100,6 +103,8 @@ struct Scenario {
   bool is_large_fleet = false;
   // Whether clients also connect to the front ends of the gateways.
   bool has_front_ends = false;
+  // The first pool then has a second volume.
+  bool has_snapshots = false;
   // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
   bool has_sold_out_undo_space = false;
   // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.

@@ -12,6 +12,7 @@
 #include "simulation/seeded/outage.h"
 #include "simulation/seeded/random_choices.h"
 #include "simulation/seeded/removals.h"
+#include "simulation/seeded/snapshot_workload.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -25,9 +26,11 @@ class SeedRun {
     if (const uint64_t request_blocks = context_.scenario.prefill_request_blocks) {
       cluster_.run_task(workloads_.front().write_cold_blocks(cluster_.get_gateways().front(), request_blocks, 16));
     }
+    if (context_.scenario.has_snapshots) start_snapshots();
     for (SimulatedGateway& gateway : cluster_.get_gateways()) {
       gateway.run_at_each_start([this, &gateway] {
         for (Workload& workload : workloads_) workload.start_tenants(gateway);
+        if (snapshots_) snapshots_->start_readers(gateway);
       });
     }
     if (context_.scenario.has_front_ends) start_clients();
@@ -49,6 +52,7 @@ class SeedRun {
       wait_for_final_state();
     }
     run_permanent_losses();
+    if (snapshots_) snapshots_->check_final_contents();
     for (Workload& workload : workloads_) check_final_contents(workload);
     if (context_.random.draw_bool(0.2)) delete_pools();
     return get_result();
@@ -92,7 +96,24 @@ class SeedRun {
     }
   }
 
+  void start_snapshots() {
+    constexpr const char* kName = "second";
+    const PoolId pool_id =
+        std::ranges::find(context_.pools, context_.scenario.pools.front().name, [](const auto& entry) {
+          return entry.second.name;
+        })->first;
+    const Status status =
+        cluster_
+            .run_task(cluster_.get_admin().create_volume(context_.pools.at(pool_id).name, kName, kSecondVolumeBytes))
+            .status();
+    FEDPOOL_CHECK(status.ok(), "liveness: failed creation of a volume in a healthy pool: {}", status.ToString());
+    cluster_.advance_time(100ms);
+    workloads_.emplace_back(context_, pool_id, kName);
+    context_.snapshots = &snapshots_.emplace(context_, workloads_, pool_id);
+  }
+
   void check_histories() {
+    if (snapshots_) snapshots_->record_images();
     for (Workload& workload : workloads_) workload.get_volume().check_history();
   }
 
@@ -193,7 +214,8 @@ class SeedRun {
     context_.copy_counts.clear_acknowledgments();
     for (const auto& [pool_id, pool] : std::exchange(context_.pools, {})) {
       // The clients of a gateway that has lost power count as attached until 30 s after its link has timed out.
-      const TimePoint deadline = context_.simulation.get_time() + (context_.scenario.has_front_ends ? 100s : 0s);
+      const bool has_clients = context_.scenario.has_front_ends || context_.scenario.has_snapshots;
+      const TimePoint deadline = context_.simulation.get_time() + (has_clients ? 100s : 0s);
       Status status;
       while (absl::IsFailedPrecondition(status = cluster_.run_task(cluster_.get_admin().delete_pool(pool.name))) &&
              context_.simulation.get_time() < deadline) {
@@ -207,6 +229,7 @@ class SeedRun {
   RunContext context_;
   SimulatedCluster& cluster_ = context_.cluster;
   std::list<Workload> workloads_;
+  std::optional<SnapshotWorkload> snapshots_;
   TaskScope clients_;
   TaskScope tasks_;
 };

@@ -8,6 +8,7 @@
 #include "simulation/seeded/availability.h"
 #include "simulation/seeded/block_loss.h"
 #include "simulation/seeded/convergence.h"
+#include "simulation/seeded/snapshot_workload.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -22,6 +23,7 @@ void check_required_read(RunContext& context, SimulatedGateway& gateway, Checked
   if (context.cluster.find_manager(pool_id) == nullptr) FEDPOOL_COVER("lasting.read_without_manager");
   const Status status = context.cluster.run_task(
       volume.run_request(gateway, TenantRequest::cover_blocks(Type::kRead, {block, block + 1})));
+  if (status.ok() && context.snapshots != nullptr) context.snapshots->check_required_read(gateway, volume, block);
   if (status.ok()) return;
   const auto& volumes = context.control_plane.get_layouts().at(pool_id).volumes();
   const VolumeId volume_id{std::ranges::find(volumes, volume.get_name(), &proto::VolumeLayout::name)->volume_id()};

@@ -17,6 +17,7 @@
 #include "base/server_ref.h"
 #include "consensus/leader_client.h"
 #include "membership/server_record.h"
+#include "pool/state/catalog_commands.h"
 #include "pool/status_relay.h"
 #include "replication/volume_layout.h"
 #include "rpc/call_errors.h"
@@ -120,6 +121,8 @@ proto::PoolTarget make_target(const TargetChange& fields) {
   target.set_copies(fields.has_copies() ? fields.copies() : kDefaultCopies);
   target.set_write_percent(fields.has_write_percent() ? fields.write_percent() : kDefaultWritePercent);
   target.set_request_bytes(shaper::encode_request_bytes(fields.request_bytes()));
+  target.set_max_iops(fields.max_iops());
+  target.set_max_bandwidth(fields.max_bandwidth());
   return target;
 }
 
@@ -233,7 +236,7 @@ Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_na
                                                              std::string* warning) {
   if (change.ByteSizeLong() == 0) {
     co_return absl::InvalidArgumentError(
-        "nothing to change: give the capacity, IOPS, p99, copies, write percentage or request size");
+        "nothing to change: give the capacity, IOPS, p99, copies, write percentage, request size or a limit");
   }
   change.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   const auto response = co_await call_manager(pool_name, change, warning);
@@ -333,8 +336,10 @@ Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::s
 }
 
 Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, std::string volume_name,
-                                                       uint64_t size_bytes, std::string* warning) {
+                                                       uint64_t size_bytes, std::string* warning,
+                                                       proto::VolumeSettings settings) {
   proto::CreateVolumeRequest request;
+  *request.mutable_settings() = settings;
   request.set_name(volume_name);
   request.set_size_bytes(size_bytes);
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
@@ -343,6 +348,11 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
   if (!absl::IsAlreadyExists(status)) co_return status;
   const Result<VolumeInfo> volume = co_await get_volume(pool_name, volume_name);
   if (!volume.ok()) co_return status;
+  if ((settings.has_max_iops() && settings.max_iops() != volume->max_iops) ||
+      (settings.has_max_bandwidth() && settings.max_bandwidth() != volume->max_bandwidth)) {
+    co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with {}", pool_name, volume_name,
+                                                   pool::format_limits(volume->max_iops, volume->max_bandwidth)));
+  }
   if (volume->size_bytes == round_up(size_bytes, kBlockBytes)) co_return CreateOutcome::kAlreadyExists;
   co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with another size ({})", pool_name,
                                                  volume_name, format_size(volume->size_bytes)));
@@ -367,6 +377,17 @@ Task<Result<VolumeInfo>> AdminClient::get_volume(std::string pool_name, std::str
   const Result<proto::PoolLayout> layout = co_await fetch_volume_layout(pool_name, volume_name);
   if (!layout.ok()) co_return layout.status();
   co_return make_volume_info(*layout, layout->volumes(0));
+}
+
+Task<Status> AdminClient::set_volume(std::string pool_name, std::string volume_name, proto::VolumeSettings settings,
+                                     std::string* warning) {
+  if (settings.ByteSizeLong() == 0)
+    co_return absl::InvalidArgumentError("nothing to change: give a setting of the volume");
+  proto::SetVolumeRequest request;
+  request.set_name(volume_name);
+  request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
+  *request.mutable_settings() = std::move(settings);
+  co_return (co_await call_manager(pool_name, request, warning)).status();
 }
 
 Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,

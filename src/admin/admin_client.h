@@ -34,6 +34,8 @@ struct VolumeInfo {
   std::string volume_name;
   uint64_t size_bytes = 0;
   std::string export_name;  // The form that is never reused. Empty if the source lacks the volume's identifier.
+  uint64_t max_iops = 0;    // Both as in the VolumeLayout.
+  uint64_t max_bandwidth = 0;
 
   auto operator<=>(const VolumeInfo&) const = default;
 };
@@ -42,7 +44,7 @@ struct VolumeInfo {
 VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
   const ExportName name{pool.name(), volume.name(),
                         make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
-  return {pool.name(), volume.name(), volume.size_bytes(), name.to_string()};
+  return {pool.name(), volume.name(), volume.size_bytes(), name.to_string(), volume.max_iops(), volume.max_bandwidth()};
 }
 
 struct VolumeDetails {
@@ -170,10 +172,12 @@ class AdminClient {
   // Covers the last `duration`, and more if a recorded period spans its start.
   Task<Result<SloReport>> get_slo_report(std::string pool_name, Duration duration);
 
-  // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size.
+  // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size or limit.
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
-                                            std::string* warning = nullptr);
-  // In the next four methods, `volume_name` may end with "/ID", as an ExportName does.
+                                            std::string* warning = nullptr, proto::VolumeSettings settings = {});
+  // In the next five methods, `volume_name` may end with "/ID", as an ExportName does.
+  Task<Status> set_volume(std::string pool_name, std::string volume_name, proto::VolumeSettings settings,
+                          std::string* warning = nullptr);
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
                              std::string* warning = nullptr);
   Task<Status> delete_volume(std::string pool_name, std::string volume_name, bool is_forced = false,

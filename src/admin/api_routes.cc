@@ -62,8 +62,18 @@ Result<HttpResponse> make_creation_response(const Result<CreateOutcome>& outcome
   return make_json_response(document, is_created);
 }
 
+template <typename Change>
+Change get_limit_change(const ApiCall& call) {
+  Change change;
+  if (call.fields.contains("max_iops")) change.set_max_iops(call.fields.at("max_iops"));
+  if (call.fields.contains("max_bandwidth")) change.set_max_bandwidth(call.fields.at("max_bandwidth"));
+  return change;
+}
+
+proto::VolumeSettings get_volume_settings(const ApiCall& call) { return get_limit_change<proto::VolumeSettings>(call); }
+
 TargetChange get_target_change(const ApiCall& call) {
-  TargetChange change;
+  auto change = get_limit_change<TargetChange>(call);
   for (const auto& [name, value] : call.fields) {
     if (name == "capacity_bytes") change.set_capacity_bytes(value);
     if (name == "iops") change.set_iops(value);
@@ -215,11 +225,18 @@ Reply list_volumes(const ApiCall& call) {
 }
 
 Reply create_volume(const ApiCall& call) {
-  co_return make_creation_response(
-      co_await call.admin.create_volume(call.names[0], call.names[1], call.fields.at("size_bytes"), call.warning));
+  co_return make_creation_response(co_await call.admin.create_volume(
+      call.names[0], call.names[1], call.fields.at("size_bytes"), call.warning, get_volume_settings(call)));
 }
 
-Reply resize_volume(const ApiCall& call) {
+// The settings come first, because only a growth cannot be undone.
+Reply change_volume(const ApiCall& call) {
+  const proto::VolumeSettings settings = get_volume_settings(call);
+  const bool has_size = call.fields.contains("size_bytes");
+  if (!has_size || settings.ByteSizeLong() > 0) {
+    const Status status = co_await call.admin.set_volume(call.names[0], call.names[1], settings, call.warning);
+    if (!has_size || !status.ok()) co_return make_response(status);
+  }
   co_return make_response(
       co_await call.admin.resize_volume(call.names[0], call.names[1], call.fields.at("size_bytes"), call.warning));
 }
@@ -310,20 +327,24 @@ std::span<const ApiRoute> get_api_routes() {
        "/api/v1/pools/{pool}",
        create_pool,
        {"capacity_bytes", "iops", "p99_ms"},
-       {"copies", "write_percent", "request_bytes"},
+       {"copies", "write_percent", "request_bytes", "max_iops", "max_bandwidth"},
        {"dry_run", "require_headroom"}},
       {"PATCH",
        "/api/v1/pools/{pool}",
        set_pool_target,
        {},
-       {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent", "request_bytes"}},
+       {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent", "request_bytes", "max_iops", "max_bandwidth"}},
       {"DELETE", "/api/v1/pools/{pool}", delete_pool, {}, {}, {"force"}},
       {"GET", "/api/v1/pools/{pool}/events", list_pool_events},
       {"GET", "/api/v1/pools/{pool}/slo", get_pool_slo, {}, {}, {"since_s"}},
       {"GET", "/api/v1/pools/{pool}/volumes", list_volumes, {}, {}, kPageParameters},
       {"GET", "/api/v1/pools/{pool}/volumes/{volume}", get_volume},
-      {"PUT", "/api/v1/pools/{pool}/volumes/{volume}", create_volume, {"size_bytes"}},
-      {"PATCH", "/api/v1/pools/{pool}/volumes/{volume}", resize_volume, {"size_bytes"}},
+      {"PUT", "/api/v1/pools/{pool}/volumes/{volume}", create_volume, {"size_bytes"}, {"max_iops", "max_bandwidth"}},
+      {"PATCH",
+       "/api/v1/pools/{pool}/volumes/{volume}",
+       change_volume,
+       {},
+       {"size_bytes", "max_iops", "max_bandwidth"}},
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume, {}, {}, {"force"}},
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},

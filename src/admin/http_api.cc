@@ -97,6 +97,8 @@ Status replace_flag_names(const Status& status) {
                                                                               {" --copies", " copies"},
                                                                               {" --write-percent", " write_percent"},
                                                                               {" --request-size", " request_bytes"},
+                                                                              {" --max-iops", " max_iops"},
+                                                                              {" --max-bandwidth", " max_bandwidth"},
                                                                               {" --size", " size_bytes"},
                                                                               {" --duration", " duration_ms"},
                                                                               {" --force", " force=true"}});

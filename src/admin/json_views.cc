@@ -49,6 +49,12 @@ Json make_milliseconds(uint64_t microseconds) {
   return microseconds % 1000 == 0 ? Json(microseconds / 1000) : Json(static_cast<double>(microseconds) / 1000);
 }
 
+Json add_limits(Json document, uint64_t max_iops, uint64_t max_bandwidth) {
+  if (max_iops > 0) document["max_iops"] = max_iops;
+  if (max_bandwidth > 0) document["max_bandwidth"] = max_bandwidth;
+  return document;
+}
+
 }  // namespace
 
 Json make_json(const proto::ServerRecord& record) {
@@ -92,12 +98,13 @@ Json make_json(const DrainStatus& status) {
 }
 
 Json make_json(const proto::PoolTarget& target) {
-  return {{"capacity_bytes", target.capacity_bytes()},
-          {"iops", target.iops()},
-          {"p99_ms", make_milliseconds(target.p99_us())},
-          {"copies", target.copies()},
-          {"write_percent", target.write_percent()},
-          {"request_bytes", shaper::get_request_bytes(target.request_bytes())}};
+  return add_limits({{"capacity_bytes", target.capacity_bytes()},
+                     {"iops", target.iops()},
+                     {"p99_ms", make_milliseconds(target.p99_us())},
+                     {"copies", target.copies()},
+                     {"write_percent", target.write_percent()},
+                     {"request_bytes", shaper::get_request_bytes(target.request_bytes())}},
+                    target.max_iops(), target.max_bandwidth());
 }
 
 Json make_json(const proto::MoveStatus& move) {
@@ -162,11 +169,12 @@ Json make_json(const proto::PoolEvent& event) {
 }
 
 Json make_json(const VolumeInfo& volume) {
-  return {{"name", volume.pool_name + "/" + volume.volume_name},
-          {"pool", volume.pool_name},
-          {"volume", volume.volume_name},
-          {"export", volume.export_name},
-          {"size_bytes", volume.size_bytes}};
+  return add_limits({{"name", volume.pool_name + "/" + volume.volume_name},
+                     {"pool", volume.pool_name},
+                     {"volume", volume.volume_name},
+                     {"export", volume.export_name},
+                     {"size_bytes", volume.size_bytes}},
+                    volume.max_iops, volume.max_bandwidth);
 }
 
 Json make_json(const VolumeDetails& details) {

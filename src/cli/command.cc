@@ -122,6 +122,8 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
     case ValueType::kSize:
       return make_positive_value(stripped, parse_size(stripped));
     case ValueType::kByteRate:
+      if (parameter.allows_zero && (stripped == "0" || parse_byte_rate(stripped).value_or(1) == 0))
+        return Value{.text = stripped};
       return make_positive_value(stripped, parse_byte_rate(stripped));
     case ValueType::kPercent: {
       const Result<uint32_t> percent = parse_percent(stripped);

@@ -45,7 +45,7 @@ struct Parameter {
   std::string value_name;
   // Upper bound of a kCount.
   uint64_t max_count = UINT64_MAX;
-  // For a kCount or a kDuration.
+  // For a kCount, a kByteRate or a kDuration.
   bool allows_zero = false;
 
   [[nodiscard]] bool is_flag() const { return name.starts_with("--"); }

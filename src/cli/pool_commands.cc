@@ -1,5 +1,6 @@
 #include "base/quantity.h"
 #include "cli/commands.h"
+#include "cli/limit_parameters.h"
 #include "cli/session.h"
 
 namespace fedpool::cli {
@@ -13,6 +14,7 @@ admin::TargetChange get_target_change(const Arguments& arguments) {
   if (arguments.contains("--copies")) change.set_copies(arguments.get_number("--copies"));
   if (arguments.contains("--write-percent")) change.set_write_percent(arguments.get_number("--write-percent"));
   if (arguments.contains("--request-size")) change.set_request_bytes(arguments.get_number("--request-size"));
+  copy_limit_arguments(arguments, change);
   return change;
 }
 
@@ -68,33 +70,34 @@ Task<Status> delete_pool(Session session) {
 }
 
 std::vector<Parameter> make_target_parameters(const Parameter& name, bool is_new) {
-  return {
-      name,
-      {.name = "--capacity",
-       .type = ValueType::kSize,
-       .help = "Total size of the pool's volumes",
-       .is_required = is_new},
-      {.name = "--iops",
-       .type = ValueType::kCount,
-       .help = "Requests per second; one above 16 KiB counts as its size / 16 KiB",
-       .is_required = is_new},
-      {.name = "--p99",
-       .type = ValueType::kDuration,
-       .help = "Latency that 99% of the requests stay within",
-       .is_required = is_new},
-      {.name = "--copies",
-       .type = ValueType::kCount,
-       .help = "Copies of each block, in distinct racks: 1 to 5",
-       .default_value = is_new ? std::to_string(admin::kDefaultCopies) : "",
-       .max_count = 5},
-      {.name = "--write-percent",
-       .type = ValueType::kPercent,
-       .help = "Expected share of writes in --iops",
-       .default_value = is_new ? std::to_string(admin::kDefaultWritePercent) : ""},
-      {.name = "--request-size",
-       .type = ValueType::kSize,
-       .help = "Largest usual request, 4KiB to 1MiB; smaller writes cost less, and larger requests need a higher --p99",
-       .default_value = is_new ? "16KiB" : ""}};
+  return add_limit_parameters(
+      {name,
+       {.name = "--capacity",
+        .type = ValueType::kSize,
+        .help = "Total size of the pool's volumes",
+        .is_required = is_new},
+       {.name = "--iops",
+        .type = ValueType::kCount,
+        .help = "Requests per second; one above 16 KiB counts as its size / 16 KiB",
+        .is_required = is_new},
+       {.name = "--p99",
+        .type = ValueType::kDuration,
+        .help = "Latency that 99% of the requests stay within",
+        .is_required = is_new},
+       {.name = "--copies",
+        .type = ValueType::kCount,
+        .help = "Copies of each block, in distinct racks: 1 to 5",
+        .default_value = is_new ? std::to_string(admin::kDefaultCopies) : "",
+        .max_count = 5},
+       {.name = "--write-percent",
+        .type = ValueType::kPercent,
+        .help = "Expected share of writes in --iops",
+        .default_value = is_new ? std::to_string(admin::kDefaultWritePercent) : ""},
+       {.name = "--request-size",
+        .type = ValueType::kSize,
+        .help =
+            "Largest usual request, 4KiB to 1MiB; smaller writes cost less, and larger requests need a higher --p99",
+        .default_value = is_new ? "16KiB" : ""}});
 }
 
 }  // namespace

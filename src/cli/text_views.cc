@@ -12,6 +12,7 @@
 #include "base/server_ref.h"
 #include "cli/output.h"
 #include "membership/server_record.h"
+#include "pool/state/catalog_commands.h"
 #include "shaper/write_cost.h"
 
 namespace fedpool::cli {
@@ -136,6 +137,10 @@ std::string format_moves(const proto::PoolStatus& pool) {
   return table.format_rows();
 }
 
+void add_limit_row(Table& summary, uint64_t max_iops, uint64_t max_bandwidth) {
+  if (max_iops + max_bandwidth > 0) summary.add_row({"Limits", pool::format_limits(max_iops, max_bandwidth)});
+}
+
 }  // namespace
 
 std::string format_text(const admin::ClusterStatus& status) {
@@ -247,10 +252,13 @@ std::string format_text(const admin::DrainStatus& status) {
 }
 
 std::string format_text(const proto::PoolTarget& target) {
-  return fmt::format("{}, {} IOPS ({}% writes{}), p99 {}, {} {}\n", format_size(target.capacity_bytes()),
+  return fmt::format("{}, {} IOPS ({}% writes{}), p99 {}, {} {}{}\n", format_size(target.capacity_bytes()),
                      format_count(target.iops()), target.write_percent(),
                      target.request_bytes() == 0 ? "" : ", requests of " + format_size(target.request_bytes()),
-                     format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies");
+                     format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies",
+                     target.max_iops() + target.max_bandwidth() == 0
+                         ? ""
+                         : ", " + pool::format_limits(target.max_iops(), target.max_bandwidth()));
 }
 
 std::string format_text(const proto::PoolStatus& pool) {
@@ -278,6 +286,7 @@ std::string format_text(const proto::PoolStatus& pool) {
                                                          format_size(pool.counters().moved_bytes())))});
 
   const proto::PoolTarget& target = pool.target();
+  add_limit_row(summary, target.max_iops(), target.max_bandwidth());
   Table comparison({"", ">TARGET", ">CURRENT"});
   comparison.add_row({"Capacity", format_size(target.capacity_bytes()), format_used_size(pool)});
   comparison.add_row({fmt::format("IOPS ({}% writes)", target.write_percent()), format_count(target.iops()),
@@ -330,6 +339,7 @@ std::string format_text(const admin::VolumeDetails& details) {
   Table summary({"", ""});
   summary.add_row({"Volume", details.volume.pool_name + "/" + details.volume.volume_name});
   summary.add_row({"Size", format_size(details.volume.size_bytes)});
+  add_limit_row(summary, details.volume.max_iops, details.volume.max_bandwidth);
   summary.add_row({"Shards", format_count(details.shard_count)});
   summary.add_row({"Export", details.volume.export_name});
   if (!details.attachments || details.attachments->empty()) {

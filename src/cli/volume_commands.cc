@@ -1,5 +1,6 @@
 #include "base/quantity.h"
 #include "cli/commands.h"
+#include "cli/limit_parameters.h"
 #include "cli/session.h"
 #include "cli/vhost_sockets.h"
 
@@ -13,14 +14,27 @@ Task<> print_export_name(const Session& session, const std::vector<std::string>&
   if (volume.ok()) print_line("Export: {}", volume->export_name);
 }
 
+proto::VolumeSettings get_settings(const Arguments& arguments) {
+  proto::VolumeSettings settings;
+  copy_limit_arguments(arguments, settings);
+  return settings;
+}
+
 Task<Status> create_volume(Session session) {
   const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
   const uint64_t size_bytes = session.arguments.get_number("--size");
-  const Result<admin::CreateOutcome> outcome = co_await session.admin.create_volume(names[0], names[1], size_bytes);
+  const Result<admin::CreateOutcome> outcome =
+      co_await session.admin.create_volume(names[0], names[1], size_bytes, nullptr, get_settings(session.arguments));
   FEDPOOL_CO_RETURN_IF_ERROR(outcome.status());
   print_line("Volume {}/{} {}: {}", names[0], names[1], describe_outcome(*outcome), format_size(size_bytes));
   co_await print_export_name(session, names);
   co_return absl::OkStatus();
+}
+
+Task<Status> set_volume(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
+  co_return print_on_success(co_await session.admin.set_volume(names[0], names[1], get_settings(session.arguments)),
+                             "Volume {}/{} changed", names[0], names[1]);
 }
 
 Task<Status> resize_volume(Session session) {
@@ -75,8 +89,14 @@ CommandGroup make_volume_commands() {
             .details = "The sizes of a pool's volumes add up to at most its capacity. Unwritten blocks read as zeros. "
                        "Succeeds if the volume exists with the same size.",
             .example = "db/disk --size 100GiB",
-            .parameters = {name, size},
+            .parameters = add_limit_parameters({name, size}),
             .run = run_in_session<create_volume>},
+           {.name = "set",
+            .summary = "Change the settings of a volume online",
+            .details = "A limit applies to attached clients within 5 s. Requests above it wait, and count as no miss.",
+            .example = "db/disk --max-iops 500 --max-bandwidth 20MiB/s",
+            .parameters = add_limit_parameters({export_name}),
+            .run = run_in_session<set_volume>},
            {.name = "resize",
             .summary = "Grow a volume",
             .details = "A guest on vhost-user sees the new size within seconds, and an NBD client when it reconnects. "

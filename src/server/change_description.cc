@@ -45,6 +45,11 @@ Description describe_request(const proto::CreatePoolRequest& request) {
   return request.is_dry_run() ? Description() : "pool create pool=" + request.name();
 }
 
+std::string describe_limits(const auto& change) {
+  return (change.has_max_iops() ? fmt::format(" max_iops={}", change.max_iops()) : "") +
+         (change.has_max_bandwidth() ? fmt::format(" max_bandwidth={}", change.max_bandwidth()) : "");
+}
+
 Description describe_request(const proto::SetPoolTargetRequest& request) {
   std::string fields;
   if (request.has_capacity_bytes()) fields += fmt::format(" capacity_bytes={}", request.capacity_bytes());
@@ -53,6 +58,7 @@ Description describe_request(const proto::SetPoolTargetRequest& request) {
   if (request.has_copies()) fields += fmt::format(" copies={}", request.copies());
   if (request.has_write_percent()) fields += fmt::format(" write_percent={}", request.write_percent());
   if (request.has_request_bytes()) fields += fmt::format(" request_bytes={}", request.request_bytes());
+  fields += describe_limits(request);
   return fields.empty() ? Description() : "pool set" + fields;
 }
 
@@ -63,7 +69,12 @@ Description describe_request(const proto::DeletePoolRequest& request) {
 }
 
 Description describe_request(const proto::CreateVolumeRequest& request) {
-  return fmt::format("volume create volume={} size_bytes={}", request.name(), request.size_bytes());
+  return fmt::format("volume create volume={} size_bytes={}{}", request.name(), request.size_bytes(),
+                     describe_limits(request.settings()));
+}
+
+Description describe_request(const proto::SetVolumeRequest& request) {
+  return fmt::format("volume set volume={}{}", request.name(), describe_limits(request.settings()));
 }
 
 Description describe_request(const proto::ResizeVolumeRequest& request) {
@@ -118,9 +129,9 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
       make_describers<proto::CreateSnapshotRequest, proto::DeleteSnapshotRequest, proto::CreateDirectoryRequest,
                       proto::SetDrainRequest, proto::ForgetServersRequest, proto::SetGatewayGenerationRequest,
                       proto::CreatePoolRequest, proto::SetPoolTargetRequest, proto::DeletePoolRequest,
-                      proto::CreateVolumeRequest, proto::ResizeVolumeRequest, proto::DeleteVolumeRequest,
-                      proto::IssueCredentialRequest, proto::RevokeCredentialRequest, proto::ConfirmDiskRequest,
-                      proto::RecoverPoolRequest, proto::SetMaintenanceRequest>();
+                      proto::CreateVolumeRequest, proto::SetVolumeRequest, proto::ResizeVolumeRequest,
+                      proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
+                      proto::ConfirmDiskRequest, proto::RecoverPoolRequest, proto::SetMaintenanceRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -321,17 +321,17 @@ paths:
       summary: Create a volume.
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/VolumeSize"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewVolume"}}}
       responses:
         "200": {$ref: "#/components/responses/Creation"}
         "201": {$ref: "#/components/responses/Creation"}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: resizeVolume
-      summary: Grow a volume.
+      summary: Change the settings of a volume, and then grow it.
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/VolumeSize"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/VolumeChange"}}}
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -465,13 +465,20 @@ components:
         copies: {type: integer, description: "1 to 5. The default of a new pool is 3."}
         write_percent: {type: integer, description: "0 to 100. The default of a new pool is 50."}
         request_bytes: {type: integer, description: "Largest usual request, 4096 to 1048576. The default of a new pool is 16384."}
+        max_iops: {$ref: "#/components/schemas/MaxIops"}
+        max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
+    MaxIops: {type: integer, description: "Limit of the requests per second, of any size, over all gateways. 0 is no limit, which a response omits."}
+    MaxBandwidth: {type: integer, format: int64, description: "Limit of the bytes read and written per second, over all gateways. At least 4096; 0 is no limit, which a response omits."}
     NewTarget:
       allOf: [{$ref: "#/components/schemas/Target"}, {required: [capacity_bytes, iops, p99_ms]}]
-    VolumeSize:
+    VolumeChange:
       type: object
-      required: [size_bytes]
       properties:
         size_bytes: {type: integer, format: int64, description: "Rounded up to a multiple of 4096."}
+        max_iops: {$ref: "#/components/schemas/MaxIops"}
+        max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
+    NewVolume:
+      allOf: [{$ref: "#/components/schemas/VolumeChange"}, {required: [size_bytes]}]
     Volume:
       type: object
       required: [name, pool, volume, export, size_bytes]
@@ -481,6 +488,8 @@ components:
         pool: {type: string}
         volume: {type: string}
         size_bytes: {type: integer, format: int64}
+        max_iops: {$ref: "#/components/schemas/MaxIops"}
+        max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
         is_blocked: {type: boolean, description: "Only in a pool's status, and only if true: the volume has blocks in a shard that serves no writes, and perhaps no reads."}
     Attachment:
       type: object

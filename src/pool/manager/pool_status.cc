@@ -353,6 +353,8 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
     volume_status.set_name(volume.name());
     volume_status.set_size_bytes(volume.size_bytes());
     volume_status.set_volume_id(volume.volume_id());
+    volume_status.set_max_iops(volume.max_iops());
+    volume_status.set_max_bandwidth(volume.max_bandwidth());
   }
   const ShardScan::Totals& totals = scan.get_totals();
   status.set_shard_count(totals.shard_count);

@@ -169,7 +169,31 @@ Result<uint64_t> round_volume_size(uint64_t size_bytes) {
                                                 format_size(kMaxCapacityBytes), format_size(size_bytes)));
 }
 
+// `limits` is a target or a volume.
+void merge_limits(auto& limits, const auto& change) {
+  if (change.has_max_iops()) limits.set_max_iops(change.max_iops());
+  if (change.has_max_bandwidth()) limits.set_max_bandwidth(change.max_bandwidth());
+}
+
+Status apply_settings(proto::VolumeLayout& volume, const proto::VolumeSettings& settings) {
+  merge_limits(volume, settings);
+  return validate_limits(volume.max_iops(), volume.max_bandwidth());
+}
+
+bool differs_only_in_limits(proto::PoolTarget target, const proto::PoolTarget& other) {
+  target.set_max_iops(other.max_iops());
+  target.set_max_bandwidth(other.max_bandwidth());
+  return target.SerializeAsString() == other.SerializeAsString();
+}
+
 }  // namespace
+
+std::string format_limits(uint64_t max_iops, uint64_t max_bandwidth) {
+  if (max_iops == 0 && max_bandwidth == 0) return "no limits";
+  return fmt::format("at most {}{}{}", max_iops > 0 ? format_count(max_iops) + " IOPS" : "",
+                     max_iops > 0 && max_bandwidth > 0 ? " and " : "",
+                     max_bandwidth > 0 ? format_size(max_bandwidth) + "/s" : "");
+}
 
 std::map<uint32_t, uint64_t> compute_excess_bytes(const ReplicatedState& state, const proto::PoolCommand& command) {
   std::map<uint32_t, uint64_t> excess_bytes;
@@ -194,6 +218,7 @@ proto::PoolTarget merge_target(proto::PoolTarget target, const proto::SetPoolTar
   if (request.has_copies()) target.set_copies(request.copies());
   if (request.has_write_percent()) target.set_write_percent(request.write_percent());
   if (request.has_request_bytes()) target.set_request_bytes(shaper::encode_request_bytes(request.request_bytes()));
+  merge_limits(target, request);
   return target;
 }
 
@@ -207,14 +232,16 @@ Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, con
   }
   proto::PoolCommand command =
       make_header_command(state, "target_changed",
-                          fmt::format("the target is {}, {} IOPS, p99 {}, {} copies, {}% writes, requests of {}",
+                          fmt::format("the target is {}, {} IOPS, p99 {}, {} copies, {}% writes, requests of {}, {}",
                                       format_size(target.capacity_bytes()), format_count(target.iops()),
                                       format_duration(target.p99_us() * 1us), target.copies(), target.write_percent(),
-                                      format_size(shaper::get_request_bytes(target.request_bytes()))));
+                                      format_size(shaper::get_request_bytes(target.request_bytes())),
+                                      format_limits(target.max_iops(), target.max_bandwidth())));
   proto::PoolHeader& header = *command.mutable_header();
-  if (!header.has_previous_target()) *header.mutable_previous_target() = header.target();
   *header.mutable_target() = target;
   header.set_target_change_count(header.target_change_count() + 1);
+  if (differs_only_in_limits(target, state.get_target())) return command;
+  if (!header.has_previous_target()) *header.mutable_previous_target() = state.get_target();
   *command.mutable_plan() =
       plan_shards(target.capacity_bytes(), ideal_shard_count,
                   get_min_shard_bytes(state, compute_reserved_bytes(state, target.capacity_bytes())));
@@ -294,6 +321,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   proto::VolumeLayout volume;
   volume.set_volume_id(header.next_volume_id());
   volume.set_name(request.name());
+  FEDPOOL_RETURN_IF_ERROR(apply_settings(volume, request.settings()));
   volume.set_stripe_blocks(
       choose_stripe_bytes(*size_bytes, header.target().capacity_bytes(), count_planned_shards(state.get_plan())) /
       kBlockBytes);
@@ -334,6 +362,20 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
       fmt::format("the volume's stripes of {} do not fit the free fragments of pool {}, whose servers are sold out; "
                   "raise the pool's --capacity, or choose a smaller --size",
                   format_size(volume->stripe_blocks() * kBlockBytes), state.get_header().name()));
+}
+
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::SetVolumeRequest& request) {
+  if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
+  const proto::VolumeLayout* stored = find_requested_volume(state, request);
+  if (stored == nullptr) return make_missing_volume_error(state, request.name());
+  proto::VolumeLayout volume = *stored;
+  FEDPOOL_RETURN_IF_ERROR(apply_settings(volume, request.settings()));
+  proto::PoolCommand command = make_header_command(
+      state, "volume_changed",
+      fmt::format("volume {} has {}", request.name(), format_limits(volume.max_iops(), volume.max_bandwidth())));
+  *command.add_volumes() = std::move(volume);
+  record_request(command, request.request_id());
+  return command;
 }
 
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request) {

@@ -16,6 +16,8 @@ namespace fedpool::pool {
 inline constexpr int kMaxVolumeCount = 20'000;
 inline constexpr int kMaxCredentialCount = 20'000;
 
+// Returns, for example, "at most 500 IOPS and 20 MiB/s", or "no limits".
+std::string format_limits(uint64_t max_iops, uint64_t max_bandwidth);
 // Returns the target with the changes of `request`, not yet validated.
 proto::PoolTarget merge_target(proto::PoolTarget target, const proto::SetPoolTargetRequest& request);
 Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, const proto::PoolTarget& target,
@@ -34,6 +36,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
                                         bool can_raise_grants = true, const DeviceIops& device_iops = {});
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request,
                                         bool can_raise_grants = true, const DeviceIops& device_iops = {});
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::SetVolumeRequest& request);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RevokeCredentialRequest& request);
 

@@ -118,6 +118,8 @@ class BlockStore {
   // none. It is equal on all servers for equal pairs, however they are split into extents. Reads at most the index
   // pages at the two ends of `blocks`.
   virtual Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) = 0;
+  // Returns the size of the blocks that have data, at the same cost.
+  virtual Task<Result<uint64_t>> count_data_bytes(ObjectId object_id, BlockRange blocks) = 0;
   [[nodiscard]] virtual ObjectSummary get_summary(ObjectId object_id) const = 0;
   // Returns the highest BlockWrite::watermark among the writes that changed the object, also after a restart.
   [[nodiscard]] virtual Version get_watermark(ObjectId object_id) const = 0;

@@ -98,7 +98,15 @@ class DeviceStore final : public Store {
   }
 
   Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
-    return index_reader_.read_digest(object_id, blocks);
+    const Result<ExtentSummary> summary = co_await index_reader_.read_summary(object_id, blocks);
+    if (!summary.ok()) co_return summary.status();
+    co_return summary->digest;
+  }
+
+  Task<Result<uint64_t>> count_data_bytes(ObjectId object_id, BlockRange blocks) override {
+    const Result<ExtentSummary> summary = co_await index_reader_.read_summary(object_id, blocks);
+    if (!summary.ok()) co_return summary.status();
+    co_return to_byte_count(summary->data_block_count);
   }
 
   [[nodiscard]] ObjectSummary get_summary(ObjectId object_id) const override {

@@ -62,16 +62,16 @@ Task<Result<Extent>> IndexReader::read_first_prior_extent(ObjectRange range, Wri
   co_return prior.empty() ? Extent{blocks, {}, true} : Extent{blocks, prior.front().version, !prior.front().has_data()};
 }
 
-Task<Result<uint64_t>> IndexReader::read_digest(ObjectId object_id, BlockRange blocks) {
+Task<Result<ExtentSummary>> IndexReader::read_summary(ObjectId object_id, BlockRange blocks) {
   blocks = blocks.intersect(kAllBlocks);
-  if (blocks.empty()) co_return 0;
+  if (blocks.empty()) co_return ExtentSummary();
   while (true) {
     const LeafDirectory& leaves = index_.get_object(object_id).leaves;
     PinnedPages pages;
     for (const LeafView view : {leaves.find_leaf(blocks.begin), leaves.find_leaf(blocks.end - 1)}) {
       if (view.blocks.intersect(blocks) != view.blocks) pages.add_page(view.leaf->page);
     }
-    if (std::ranges::all_of(pages, &IndexPage::is_loaded)) co_return leaves.get_digest(blocks);
+    if (std::ranges::all_of(pages, &IndexPage::is_loaded)) co_return leaves.compute_summary(blocks);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_pages(pages));
   }
 }

@@ -13,7 +13,7 @@ class IndexReader {
   Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions, size_t max_count);
   Task<Result<ExtentList>> read_prior_extents(ObjectRange range, WriteFilter filter);
   Task<Result<Extent>> read_first_prior_extent(ObjectRange range, WriteFilter filter);
-  Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks);
+  Task<Result<ExtentSummary>> read_summary(ObjectId object_id, BlockRange blocks);
 
  private:
   Scheduler& scheduler_;

@@ -109,11 +109,11 @@ bool LeafDirectory::visit_leaves_above(BlockRange blocks, Version after, LeafVis
       [&](LeafView view) { return view.leaf->summary.version_bound <= after || visitor(view); });
 }
 
-uint64_t LeafDirectory::get_digest(BlockRange blocks) const {
-  uint64_t digest = 0;
+ExtentSummary LeafDirectory::compute_summary(BlockRange blocks) const {
+  ExtentSummary total;
   const auto add_if_covered = [&](BlockRange part, const ExtentSummary& summary) {
     const bool is_covered = part.intersect(blocks) == part;
-    if (is_covered) digest += summary.digest;
+    if (is_covered) total += summary;
     return is_covered;
   };
   const auto add_extent = [&](const StoredExtent& extent) {
@@ -125,7 +125,7 @@ uint64_t LeafDirectory::get_digest(BlockRange blocks) const {
         return add_if_covered(view.blocks, view.leaf->summary) ||
                view.leaf->visit_extents(view.blocks.intersect(blocks), Version{}, add_extent);
       });
-  return digest;
+  return total;
 }
 
 void LeafDirectory::update_leaves(BlockRange blocks, absl::FunctionRef<void(Leaf&, BlockRange)> update) {

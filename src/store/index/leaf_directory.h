@@ -39,8 +39,8 @@ class LeafDirectory {
   bool visit_leaves(BlockRange blocks, LeafVisitor visitor) const;
   // The same, but only those that may have a version above `after`.
   bool visit_leaves_above(BlockRange blocks, Version after, LeafVisitor visitor) const;
-  // See BlockStore::read_digest. The leaves that `blocks` covers in part must have their pages.
-  [[nodiscard]] uint64_t get_digest(BlockRange blocks) const;
+  // The leaves that `blocks` covers in part must have their pages.
+  [[nodiscard]] ExtentSummary compute_summary(BlockRange blocks) const;
 
   // Calls `update` with each leaf that overlaps `blocks`, and with the blocks of that leaf.
   void update_leaves(BlockRange blocks, absl::FunctionRef<void(Leaf&, BlockRange)> update);

@@ -108,6 +108,9 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
     return store_.read_digest(object_id, blocks);
   }
+  Task<Result<uint64_t>> count_data_bytes(ObjectId object_id, BlockRange blocks) override {
+    return store_.count_data_bytes(object_id, blocks);
+  }
   store::ObjectSummary get_summary(ObjectId object_id) const override { return store_.get_summary(object_id); }
   Version get_watermark(ObjectId object_id) const override { return store_.get_watermark(object_id); }
   std::vector<GrantId> list_grants() const override { return store_.list_grants(); }

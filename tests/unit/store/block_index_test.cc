@@ -102,7 +102,8 @@ class IndexTester {
       return view.leaf->visit_extents(view.blocks.intersect(range), after, store_blocks);
     });
     ASSERT_TRUE(actual == expected);
-    ASSERT_EQ(get_leaves().get_digest(range), summary.digest);
+    ASSERT_EQ(get_leaves().compute_summary(range).digest, summary.digest);
+    ASSERT_EQ(get_leaves().compute_summary(range).data_block_count, summary.data_block_count);
   }
 
   const uint64_t epoch_count_;

@@ -120,6 +120,7 @@ proto::PoolTarget make_target(const TargetChange& fields) {
   target.set_copies(fields.has_copies() ? fields.copies() : kDefaultCopies);
   target.set_write_percent(fields.has_write_percent() ? fields.write_percent() : kDefaultWritePercent);
   target.set_request_bytes(shaper::encode_request_bytes(fields.request_bytes()));
+  target.set_snapshot_limit_bytes(fields.snapshot_limit_bytes());
   return target;
 }
 

@@ -271,9 +271,9 @@ Status validate_grant(const proto::Grant& grant) {
   const bool are_iops_valid = grant.write_iops() >= 0 && grant.write_iops() <= grant.iops() + kIopsTolerance &&
                               grant.iops() >= 0 && grant.iops() <= kMaxIops;
   if (grant.grant_id() != 0 && are_iops_valid && grant.capacity_bytes() <= kMaxCapacityBytes &&
-      grant.catalog_bytes() <= kMaxCapacityBytes && grant.p99_us() > 0 && grant.p99_us() <= kMaxP99Microseconds &&
-      grant.covered_racks_size() <= kMaxCoveredRacks && grant.request_bytes() <= kMaxCapacityBytes &&
-      proto::TailClass_IsValid(grant.tail_class())) {
+      grant.snapshot_bytes() <= grant.capacity_bytes() && grant.catalog_bytes() <= kMaxCapacityBytes &&
+      grant.p99_us() > 0 && grant.p99_us() <= kMaxP99Microseconds && grant.covered_racks_size() <= kMaxCoveredRacks &&
+      grant.request_bytes() <= kMaxCapacityBytes && proto::TailClass_IsValid(grant.tail_class())) {
     return absl::OkStatus();
   }
   return absl::InvalidArgumentError(

@@ -49,6 +49,8 @@ double get_iops_limit(const proto::Bid& bid);
 uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity);
 // Whether growth can still get `byte_count`.
 bool has_capacity(const proto::Bid& bid, uint64_t byte_count);
+// Returns the capacity without the part for snapshots.
+inline uint64_t get_volume_bytes(const proto::Grant& grant) { return grant.capacity_bytes() - grant.snapshot_bytes(); }
 // Returns the highest `byte_count` for has_capacity(), or 0.
 uint64_t get_unsold_bytes(const proto::Bid& bid);
 // Returns the IOPS that a repair can still get.

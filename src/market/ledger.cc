@@ -33,8 +33,11 @@ bool is_older(const proto::ManagerStamp& left, const proto::ManagerStamp& right)
 Rejection check_resize(const proto::Bid& bid, const proto::Grant& held, proto::Grant grant,
                        proto::GrantPriority priority) {
   if (grant.is_standby()) return Rejection::kNone;
-  if (held.is_standby() || grant.capacity_bytes() > held.capacity_bytes())
+  if (held.is_standby() || get_volume_bytes(grant) > get_volume_bytes(held))
     return check_admission(bid, grant, priority, HeldMetadata::kAll);
+  // Snapshot space adds no load, and writes wait for it, so only the capacity can refuse it.
+  if (grant.capacity_bytes() > held.capacity_bytes() && !has_capacity(bid, grant.capacity_bytes()))
+    return Rejection::kCapacity;
   if (get_charged_iops(bid, grant) <= get_charged_iops(bid, held) && grant.p99_us() >= held.p99_us() &&
       shaper::get_request_bytes(grant.request_bytes()) <= shaper::get_request_bytes(held.request_bytes()))
     return Rejection::kNone;

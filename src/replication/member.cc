@@ -245,6 +245,7 @@ std::set<VolumeId> Member::list_stored_volumes() const {
 
 void Member::set_volumes(std::shared_ptr<const VolumeSet> volumes) {
   volume_set_ = std::move(volumes);
+  slot_counter_.set_volumes(volume_set_);
   if (volume_set_->count_deleted() == deleted_volume_count_) return;
   deleted_volume_count_ = volume_set_->count_deleted();
   // This also drops the states that late requests have created since the previous deletion.
@@ -298,7 +299,9 @@ Task<Status> Member::write_blocks(store::BlockWrite write, bool has_reservation)
   market::SpaceBudget::Reservation reservation;
   if (!has_reservation) FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.space.reserve_space(write, reservation));
   const Version version = write.version;
+  const BlockRange blocks = write.blocks;
   Status status = co_await context_.store.write_blocks(std::move(write));
+  slot_counter_.record_write(volume_id, blocks);
   // The watermark may have passed the write meanwhile, and no later one need follow.
   const VersionRange committed = store::get_committed_versions(state->commit_state.get_watermark());
   if (committed.contains(version)) context_.store.release_versions(get_object_id(volume_id), committed);
@@ -395,6 +398,8 @@ ReplicaStatus Member::get_status() const {
   status.is_current = is_current();
   status.is_superseded = resumption_record_.is_superseded();
   status.used_bytes = context_.store.get_used_bytes(grant_id_);
+  status.slot_bytes = slot_counter_.get_slot_bytes();
+  status.has_uncounted_slots = slot_counter_.has_uncounted_slots();
   suspect_blocks_.fill_status(status);
   if (unreadable_range_) status.hidden_range = unreadable_range_;
   return status;
@@ -416,6 +421,10 @@ void Member::wake_waiters() {
 
 void Member::notify_change() {
   wake_waiters();
+  notify_listener();
+}
+
+void Member::notify_listener() {
   if (context_.status_listener && state_ != State::kDeactivated) context_.status_listener(pool_id_, grant_id_);
 }
 

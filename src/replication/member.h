@@ -15,6 +15,7 @@
 #include "replication/resumption_tokens.h"
 #include "replication/seal_space.h"
 #include "replication/shaped_store.h"
+#include "replication/slot_counter.h"
 #include "replication/suspect_blocks.h"
 #include "replication/turn_queue.h"
 #include "replication/volume_set.h"
@@ -204,6 +205,11 @@ class Member {
   // Returns nullopt if nothing of `commit_state` has to be durable.
   [[nodiscard]] std::optional<std::string> make_seal_record(const CommitState& commit_state) const;
   SealSpace& get_seal_space() { return seal_space_; }
+  SlotCounter& get_slot_counter() { return slot_counter_; }
+  // See ReplyHeader::lacks_snapshot_space.
+  [[nodiscard]] bool lacks_snapshot_space() const {
+    return slot_counter_.is_allowance_exceeded() && is_active() && quorum_->get_next_replicas()[index_];
+  }
   Task<> delete_volume(VolumeId volume_id);
 
   // Reads the view through the shaper, and records the range for repair if it is corrupt.
@@ -237,6 +243,7 @@ class Member {
   void install_config(std::shared_ptr<const ShardQuorum> quorum, State state);
   [[nodiscard]] bool is_verified_since_rejoin() const;
   void wake_waiters();
+  void notify_listener();
 
   MemberContext& context_;
   PoolId pool_id_;
@@ -265,6 +272,7 @@ class Member {
   size_t deleted_volume_count_ = 0;  // At the last set_volumes().
   SuspectBlocks suspect_blocks_{context_.metadata, grant_id_};
   SealSpace seal_space_{context_.metadata, grant_id_};
+  SlotCounter slot_counter_{context_.runtime, context_.store, grant_id_, [this] { notify_listener(); }};
   uint64_t write_count_ = 0;
   IntrusiveList<RunningWrite> running_writes_;
   Condition write_completed_;

@@ -289,6 +289,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
              {.status = status,
               .is_current = is_current,
               .is_standby_nearly_full = is_standby_nearly_full(*member, header),
+              .lacks_snapshot_space = member->lacks_snapshot_space(),
               .request_id = header.request_id,
               .expected_latency_ns = static_cast<uint64_t>(latency.count())},
              blocks);

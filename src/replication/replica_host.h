@@ -35,6 +35,8 @@ struct ReplicaStatus {
   bool is_superseded = false;     // See replication/resumption_record.h.
   bool lacks_seal_space = false;  // The metadata map has refused a seal since the last synchronization.
   uint64_t used_bytes = 0;
+  uint64_t slot_bytes = 0;  // The part of that in the slots of snapshots. See SlotCounter.
+  bool has_uncounted_slots = false;
   uint64_t copied_bytes = 0;                 // Fetched from peers since the process started.
   uint64_t corrupt_block_count = 0;          // Detected and not yet repaired.
   std::vector<CorruptRange> corrupt_ranges;  // The first of those.
@@ -80,6 +82,8 @@ class ReplicaHost {
   virtual void add_replica(PoolId pool_id, GrantId grant_id, uint64_t capacity_bytes) = 0;
   // Reserves metadata space for the seals of an added grant, until its removal. See SealSpace.
   virtual void set_seal_allowance(GrantId /*grant_id*/, uint64_t /*allowance_bytes*/) {}
+  // Sets the part of that capacity which is for the slots of snapshots.
+  virtual void set_snapshot_allowance(GrantId /*grant_id*/, uint64_t /*allowance_bytes*/) {}
   // Stops serving the grant at once, and returns when its data is durably deleted. Free the grant in the ledger after.
   virtual Task<> remove_replica(GrantId grant_id) = 0;
   // Delivers a committed config to the local members that it names. An older config is ignored.

@@ -86,6 +86,10 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     if (const MemberPtr member = find_member(grant_id)) member->get_seal_space().set_allowance(allowance_bytes);
   }
 
+  void set_snapshot_allowance(GrantId grant_id, uint64_t allowance_bytes) override {
+    if (const MemberPtr member = find_member(grant_id)) member->get_slot_counter().set_allowance(allowance_bytes);
+  }
+
   Task<> remove_replica(GrantId grant_id) override {
     MemberPtr member = find_member(grant_id);
     if (member) {

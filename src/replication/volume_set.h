@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "base/ids.h"
@@ -10,6 +11,7 @@ namespace fedpool::replication {
 struct VolumeSet {
   absl::btree_set<VolumeId> live_ids;
   VolumeId next_id{};
+  absl::btree_map<VolumeId, uint64_t> slot_blocks;  // Of those that have ever had a snapshot.
 
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const {
     return volume_id < next_id && !live_ids.contains(volume_id);

@@ -72,7 +72,11 @@ struct ReplyHeader {
   ReplyStatus status{};
   uint8_t is_current = 0;
   uint8_t is_standby_nearly_full = 0;
-  uint32_t extent_count = 0;
+  uint16_t extent_count = 0;
+  // The slots of this replica exceed their allowance, so the gateway must start no write that may fill them further.
+  // A leaving replica never says so.
+  uint8_t lacks_snapshot_space = 0;
+  uint8_t padding = 0;
   uint64_t request_id = 0;
   uint64_t expected_latency_ns = 0;
 };

@@ -53,6 +53,8 @@ Description describe_request(const proto::SetPoolTargetRequest& request) {
   if (request.has_copies()) fields += fmt::format(" copies={}", request.copies());
   if (request.has_write_percent()) fields += fmt::format(" write_percent={}", request.write_percent());
   if (request.has_request_bytes()) fields += fmt::format(" request_bytes={}", request.request_bytes());
+  if (request.has_snapshot_limit_bytes())
+    fields += fmt::format(" snapshot_limit_bytes={}", request.snapshot_limit_bytes());
   return fields.empty() ? Description() : "pool set" + fields;
 }
 
@@ -87,6 +89,11 @@ Description describe_request(const proto::DeleteSnapshotRequest& request) {
                                                : "snapshot=" + request.snapshot_name());
 }
 
+Description describe_request(const proto::SetSnapshotHoldRequest& request) {
+  return fmt::format("snapshot {} volume={} snapshot_id={}", request.is_held() ? "hold" : "release",
+                     request.volume_name(), request.snapshot_id());
+}
+
 Description describe_request(const proto::IssueCredentialRequest& request) {
   return "credential issue identity=" + request.identity();
 }
@@ -115,12 +122,12 @@ auto make_describers() {
 
 Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLookup& get_pool_name) {
   static const auto kDescribers =
-      make_describers<proto::CreateSnapshotRequest, proto::DeleteSnapshotRequest, proto::CreateDirectoryRequest,
-                      proto::SetDrainRequest, proto::ForgetServersRequest, proto::SetGatewayGenerationRequest,
-                      proto::CreatePoolRequest, proto::SetPoolTargetRequest, proto::DeletePoolRequest,
-                      proto::CreateVolumeRequest, proto::ResizeVolumeRequest, proto::DeleteVolumeRequest,
-                      proto::IssueCredentialRequest, proto::RevokeCredentialRequest, proto::ConfirmDiskRequest,
-                      proto::RecoverPoolRequest, proto::SetMaintenanceRequest>();
+      make_describers<proto::CreateSnapshotRequest, proto::DeleteSnapshotRequest, proto::SetSnapshotHoldRequest,
+                      proto::CreateDirectoryRequest, proto::SetDrainRequest, proto::ForgetServersRequest,
+                      proto::SetGatewayGenerationRequest, proto::CreatePoolRequest, proto::SetPoolTargetRequest,
+                      proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
+                      proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
+                      proto::ConfirmDiskRequest, proto::RecoverPoolRequest, proto::SetMaintenanceRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -29,6 +29,11 @@ void add_addresses(std::vector<Address>& addresses,
   for (const proto::ServerRef& server : servers) addresses.push_back(server.address());
 }
 
+void add_volume(replication::VolumeSet& volumes, const proto::VolumeLayout& volume) {
+  volumes.live_ids.insert(VolumeId{volume.volume_id()});
+  if (volume.slot_blocks() != 0) volumes.slot_blocks[VolumeId{volume.volume_id()}] = volume.slot_blocks();
+}
+
 proto::CorruptRange to_message(const replication::CorruptRange& range) {
   proto::CorruptRange message;
   message.set_volume_id(to_number(range.volume_id));
@@ -49,6 +54,8 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
   report.set_block_digest(status.block_digest);
   report.set_seal_digest(status.seal_digest);
   report.set_used_bytes(status.used_bytes);
+  report.set_slot_bytes(status.slot_bytes);
+  report.set_has_uncounted_slots(status.has_uncounted_slots);
   report.set_copied_bytes(status.copied_bytes);
   report.set_corrupt_block_count(status.corrupt_block_count);
   for (const GrantId grant_id : status.searched_grant_ids) report.add_searched_grant_ids(to_number(grant_id));
@@ -98,6 +105,7 @@ PoolMember::PoolMember(AgentContext& context, PoolId pool_id)
 void PoolMember::add_grant(const proto::Grant& grant) {
   if (grant_ids_.insert(GrantId{grant.grant_id()}).second) context_.replica_host.set_volumes(pool_id_, volumes_);
   if (catalog_revision_ == 0) context_.layout_store.reserve_catalog(pool_id_, grant.catalog_bytes());
+  context_.replica_host.set_snapshot_allowance(GrantId{grant.grant_id()}, grant.snapshot_bytes());
   reserve_seals(grant);
 }
 
@@ -181,7 +189,7 @@ void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
   replication::VolumeSet volumes{.next_id = VolumeId{catalog.next_volume_id()}};
   for (const proto::VolumeLayout& volume : catalog.volumes()) {
     count_objects(volume, 1);
-    if (!volumes_->is_deleted(VolumeId{volume.volume_id()})) volumes.live_ids.insert(VolumeId{volume.volume_id()});
+    if (!volumes_->is_deleted(VolumeId{volume.volume_id()})) add_volume(volumes, volume);
   }
   if (volumes.next_id >= volumes_->next_id) *volumes_ = std::move(volumes);
   apply_catalog_header(catalog);
@@ -195,12 +203,13 @@ void PoolMember::apply_catalog_changes(proto::PoolLayout changes, std::span<cons
   for (const uint32_t volume_id : deleted_ids) {
     uncount_objects(VolumeId{volume_id});
     volumes_->live_ids.erase(VolumeId{volume_id});
+    volumes_->slot_blocks.erase(VolumeId{volume_id});
   }
   for (const proto::VolumeLayout& volume : changes.volumes()) {
     const VolumeId volume_id{volume.volume_id()};
     uncount_objects(volume_id);
     count_objects(volume, 1);
-    if (!volumes_->is_deleted(volume_id)) volumes_->live_ids.insert(volume_id);
+    if (!volumes_->is_deleted(volume_id)) add_volume(*volumes_, volume);
   }
   volumes_->next_id = std::max(volumes_->next_id, VolumeId{changes.next_volume_id()});
   apply_catalog_header(changes);

@@ -9,6 +9,7 @@
 #include "base/test_hooks.h"
 #include "pool/manager/layout_collection.h"
 #include "pool/manager/pool_status.h"
+#include "pool/snapshots/snapshot_commands.h"
 #include "pool/state/catalog_commands.h"
 #include "rpc/call_errors.h"
 #include "runtime/parallel.h"
@@ -293,8 +294,11 @@ Task<Status> Lifecycle::wait_for_creation(uint64_t request_id) {
 }
 
 Task<Confirmation> Lifecycle::delete_pool() {
-  FEDPOOL_CO_RETURN_IF_ERROR(
-      co_await context_.log.commit_command([&] { return make_deletion_command(context_.state, absl::OkStatus()); }));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.log.commit_command([&]() -> Result<proto::PoolCommand> {
+    for (const proto::VolumeLayout& volume : context_.state.get_snapshot().volumes())
+      FEDPOOL_RETURN_IF_ERROR(check_no_hold(context_.state, volume));
+    return make_deletion_command(context_.state, absl::OkStatus());
+  }));
   is_confirmation_requested_ = true;
   while (!is_deleted_ && is_confirmation_requested_) co_await context_.changed.wait();
   co_return deletion_confirmation_;

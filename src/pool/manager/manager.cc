@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "pool/manager/pool_status.h"
+#include "pool/snapshots/snapshot_space.h"
 
 namespace fedpool::pool {
 namespace {
@@ -47,6 +48,12 @@ void Manager::handle_command(const proto::PoolCommand& command) {
   observations.shards.resize(shards.size());
   for (const proto::ShardRecord& shard : shards | std::views::drop(previous_count)) index_shard(shard);
   for (const proto::ShardRecord& shard : command.shards()) index_shard(shard);
+  if (!command.volumes().empty() || !command.deleted_volume_ids().empty()) {
+    for (const proto::ShardRecord& shard : shards) {
+      if (choose_allowance(context_.state, observations, shard) != shard.snapshot_bytes())
+        context_.notify_shard_change(shard.shard_index());
+    }
+  }
   if (command.has_plan()) settings_.clear();
   update_settings();
   // The placed shards carry the traffic of the others.

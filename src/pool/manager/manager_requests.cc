@@ -31,7 +31,7 @@ Task<> Manager::wait_for_capacity() {
   const auto lacks_capacity = [&](const proto::ShardRecord& shard) {
     // Copying data may take hours.
     if (is_moving(shard) && context_.observations.estimate_used_bytes(shard) > kMaxAwaitedCopyBytes) return false;
-    return get_held_bytes(shard) < context_.state.make_required_grant(shard.shard_index()).capacity_bytes();
+    return get_held_bytes(shard) < get_amounts(context_.state.make_required_grant(shard.shard_index())).capacity_bytes;
   };
   while (std::ranges::any_of(context_.state.get_shards(), lacks_capacity) && context_.get_time() < deadline) {
     co_await context_.changed.wait_until(deadline);

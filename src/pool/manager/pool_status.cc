@@ -10,6 +10,7 @@
 #include "base/quantity.h"
 #include "pool/manager/corruption_status.h"
 #include "pool/reconciler/shard_availability.h"
+#include "pool/snapshots/snapshot_space.h"
 #include "replication/member_identity.h"
 #include "replication/volume_layout.h"
 
@@ -119,6 +120,7 @@ struct Problems {
   Problem unmerged;
   Problem unplaced;
   Problem undersized;
+  Problem without_snapshot_space;
   ShardSet unwritable_shards;  // Includes the unreadable ones.
 };
 
@@ -165,7 +167,9 @@ void inspect_copies(const ReplicatedState& state, const proto::ShardRecord& shar
 
 void inspect_grants(const ReplicatedState& state, const proto::ShardRecord& shard, const Observations& observations,
                     Problems& problems) {
-  const GrantAmounts required = get_amounts(state.make_required_grant(shard.shard_index()));
+  if (is_allowance_refused(observations, shard)) problems.without_snapshot_space.add_shard(shard, observations);
+  GrantAmounts required = get_amounts(state.make_required_grant(shard.shard_index()));
+  required.snapshot_bytes = 0;  // An allowance grows before it is used up.
   if (required.capacity_bytes == 0 || holds_amounts(shard, required)) return;
   (shard.has_config() ? problems.undersized : problems.unplaced).add_shard(shard, observations);
 }
@@ -206,6 +210,10 @@ void add_problems(proto::PoolStatus& status, const Problems& problems) {
   add_problem(problems.unplaced, proto::POOL_STATE_DEGRADED, "are not placed: " + describe_growth(problems.unplaced));
   add_problem(problems.undersized, proto::POOL_STATE_DEGRADED,
               "have grants below the target: " + describe_growth(problems.undersized));
+  add_problem(problems.without_snapshot_space, proto::POOL_STATE_DEGRADED,
+              "get no more snapshot space, so writes to volumes with snapshots fail once it is used up; delete "
+              "snapshots or add servers: " +
+                  describe_growth(problems.without_snapshot_space));
 }
 
 proto::MoveStatus make_move_status(const proto::ShardRecord& shard, const Observations& observations) {
@@ -283,6 +291,14 @@ void add_standby_warnings(proto::PoolStatus& status, size_t unprotected_count, s
   }
 }
 
+void add_snapshot_warning(proto::PoolStatus& status) {
+  const uint64_t limit_bytes = get_snapshot_limit(status.target());
+  if (status.snapshot_used_bytes() < limit_bytes - limit_bytes / 5) return;
+  status.add_warnings(fmt::format(
+      "snapshots use {}; at the --snapshot-limit of {}, expendable ones expire, or else new ones are refused",
+      format_size(status.snapshot_used_bytes()), format_size(limit_bytes)));
+}
+
 }  // namespace
 
 struct ShardScan::Totals {
@@ -295,9 +311,11 @@ struct ShardScan::Totals {
   NameSet standbys;
   uint64_t granted_bytes = 0;
   double granted_iops = 0;
+  uint64_t snapshot_granted_bytes = 0;
 
   Problems problems;
   uint64_t used_bytes = 0;
+  uint64_t slot_bytes = 0;
   uint32_t move_count = 0;
   std::vector<proto::MoveStatus> moves;
   size_t unprotected_count = 0;
@@ -305,6 +323,10 @@ struct ShardScan::Totals {
 
   void add_grants(const ReplicatedState& state, const proto::ShardRecord& shard) {
     if (state.get_plan().capacity_bytes(shard.shard_index()) > 0) ++shard_count;
+    uint64_t snapshot_bytes = shard.snapshot_bytes();
+    for (const proto::GrantRecord* replica : list_final_replicas(shard))
+      snapshot_bytes = std::min(snapshot_bytes, replica->grant().snapshot_bytes());
+    snapshot_granted_bytes += snapshot_bytes;
     const RecordList former_members = list_former_members(shard);
     for (const proto::GrantRecord& record : shard.grants()) {
       if (record.state() != proto::GrantRecord::ACTIVE || has_record(former_members, get_grant_id(record))) continue;
@@ -320,6 +342,7 @@ struct ShardScan::Totals {
     if (!shard.has_config()) return;
     inspect_copies(state, shard, observations, problems);
     used_bytes += observations.estimate_used_bytes(shard);
+    slot_bytes += observations.estimate_slot_bytes(shard);
     if (shard.config().copies() > 1 && observations.count_usable(list_standbys(shard)) == 0) ++unprotected_count;
     if (depends_on_one_rack(shard, observations)) ++dependent_count;
     if (is_moving(shard) && ++move_count <= kMaxListedMoveCount) moves.push_back(make_move_status(shard, observations));
@@ -353,10 +376,12 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
     volume_status.set_name(volume.name());
     volume_status.set_size_bytes(volume.size_bytes());
     volume_status.set_volume_id(volume.volume_id());
+    status.set_snapshot_count(status.snapshot_count() + volume.snapshots_size());
   }
   const ShardScan::Totals& totals = scan.get_totals();
   status.set_shard_count(totals.shard_count);
   status.set_granted_bytes(totals.granted_bytes);
+  status.set_snapshot_granted_bytes(totals.snapshot_granted_bytes);
   status.set_granted_iops(std::llround(totals.granted_iops));
   status.mutable_members()->Assign(totals.members.begin(), totals.members.end());
   status.mutable_standbys()->Assign(totals.standbys.begin(), totals.standbys.end());
@@ -402,7 +427,8 @@ void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, c
                       const ShardScan& scan) {
   const ShardScan::Totals& totals = scan.get_totals();
   const Problems& problems = totals.problems;
-  status.set_used_bytes(totals.used_bytes);
+  status.set_used_bytes(totals.used_bytes - std::min(totals.used_bytes, totals.slot_bytes));
+  status.set_snapshot_used_bytes(totals.slot_bytes);
   status.set_move_count(totals.move_count);
   status.mutable_moves()->Assign(totals.moves.begin(), totals.moves.end());
   status.set_min_copy_count(problems.by_copy_count.empty() ? state.get_target().copies()
@@ -413,6 +439,7 @@ void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, c
   add_blocked_volumes(status, state.get_snapshot().volumes(), problems.unwritable_shards);
   add_member_problems(status, state, observations);
   add_standby_warnings(status, totals.unprotected_count, totals.dependent_count);
+  add_snapshot_warning(status);
 }
 
 void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {

@@ -70,7 +70,7 @@ std::optional<proto::ShardPlan> plan_growth_in_place(const ReplicatedState& stat
     const uint64_t planned_bytes = plan.capacity_bytes(shard.shard_index());
     for (const proto::GrantRecord* replica : list_final_replicas(shard)) {
       uint64_t& byte_count = added_bytes[get_server_id(replica->server())];
-      byte_count += planned_bytes - std::min(planned_bytes, replica->grant().capacity_bytes());
+      byte_count += planned_bytes - std::min(planned_bytes, get_amounts(replica->grant()).capacity_bytes);
       const MemberView& member = observations.get_member(*replica);
       if (!member.is_reachable() || member.is_draining || byte_count > member.unsold_bytes) return std::nullopt;
     }

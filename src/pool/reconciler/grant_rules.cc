@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "pool/reconciler/salvage_rules.h"
 #include "pool/reconciler/shard_rules.h"
+#include "pool/snapshots/snapshot_space.h"
 
 namespace fedpool::pool {
 namespace {
@@ -96,14 +97,29 @@ AmountGoals adjust_goals(const ShardEditor& editor, const proto::GrantRecord& re
           get_higher_amounts(requested, add_read_shares(goals.limit, next_count))};
 }
 
+// Snapshot space has awards of its own, so that neither it nor a raised target blocks the other. After a rejection
+// they alternate.
+bool is_snapshot_award_next(const ShardEditor& editor, const proto::GrantRecord& record, GrantAmounts held,
+                            const GrantAmounts& requested) {
+  if (std::exchange(held.snapshot_bytes, requested.snapshot_bytes) >= requested.snapshot_bytes) return false;
+  const Backoff* rejection = editor.get_observations().find_rejection(record);
+  return rejection == nullptr || rejection->failure_count % 2 == 0 || covers_amounts(held, requested);
+}
+
 // Shrinks first, because a ledger rejects a resize as a whole if one dimension does not fit.
-void resize_grant(ShardEditor& editor, const proto::GrantRecord& record, const GrantAmounts& held,
-                  const AmountGoals& goals) {
+void resize_grant(ShardEditor& editor, const proto::GrantRecord& record, const GrantAmounts& held, AmountGoals goals) {
   const GrantAmounts retained = get_lower_amounts(held, goals.limit);
+  const bool is_due = !covers_amounts(held, goals.requested) && is_award_due(editor.get_observations(), record);
   if (retained != held) {
     get_ledger_steps(editor, record).repair_awards.push_back(replace_amounts(record.grant(), retained));
-  } else if (!covers_amounts(held, goals.requested) && is_award_due(editor.get_observations(), record)) {
-    const GrantAmounts repair_amounts = editor.get_own_repair_amounts(record);
+  } else if (is_due && is_snapshot_award_next(editor, record, held, goals.requested)) {
+    GrantAmounts raised = held;
+    raised.snapshot_bytes = goals.requested.snapshot_bytes;
+    get_ledger_steps(editor, record).growth_awards.push_back(replace_amounts(record.grant(), raised));
+  } else if (is_due) {
+    GrantAmounts repair_amounts = editor.get_own_repair_amounts(record);
+    repair_amounts.snapshot_bytes = goals.required.snapshot_bytes = goals.requested.snapshot_bytes =
+        held.snapshot_bytes;
     bool is_for_repair = !covers_amounts(held, repair_amounts);
     const GrantAmounts& growth_amounts = covers_amounts(held, goals.required) ? goals.requested : goals.required;
     GrantAmounts raised = get_higher_amounts(held, is_for_repair ? repair_amounts : growth_amounts);
@@ -163,6 +179,11 @@ void prune_grant_records(ShardEditor& editor) {
   }
   if (has_salvage_source_moved(editor.get_shard(), observations))
     editor.set_config(replication::renew_config(editor.get_config()));
+}
+
+void update_snapshot_allowance(ShardEditor& editor) {
+  const uint64_t byte_count = choose_allowance(editor.get_state(), editor.get_observations(), editor.get_shard());
+  if (byte_count != editor.get_shard().snapshot_bytes()) editor.set_snapshot_bytes(byte_count);
 }
 
 void update_ledgers(ShardEditor& editor) {

@@ -13,6 +13,16 @@ const proto::GrantReport* find_member_report(const Observations& observations, c
   return observations.find_report(member.server(), GrantId{member.grant_id()});
 }
 
+uint64_t find_max_bytes(const Observations& observations, const proto::ShardRecord& shard,
+                        uint64_t (proto::GrantReport::*get_bytes)() const) {
+  uint64_t byte_count = 0;
+  for (const proto::GrantRecord* replica : list_replicas(shard)) {
+    if (const auto* report = observations.find_report(*replica))
+      byte_count = std::max(byte_count, (report->*get_bytes)());
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 void Backoff::record_failure(TimePoint now, Duration first_delay, Duration max_delay) {
@@ -36,11 +46,11 @@ size_t Observations::count_usable(const RecordList& records) const {
 }
 
 uint64_t Observations::estimate_used_bytes(const proto::ShardRecord& shard) const {
-  uint64_t used_bytes = 0;
-  for (const proto::GrantRecord* replica : list_replicas(shard)) {
-    if (const auto* report = find_report(*replica)) used_bytes = std::max(used_bytes, report->used_bytes());
-  }
-  return used_bytes;
+  return find_max_bytes(*this, shard, &proto::GrantReport::used_bytes);
+}
+
+uint64_t Observations::estimate_slot_bytes(const proto::ShardRecord& shard) const {
+  return find_max_bytes(*this, shard, &proto::GrantReport::slot_bytes);
 }
 
 void Observations::update_used_bytes(const proto::ShardRecord& shard) {

@@ -131,7 +131,9 @@ struct Observations {
   [[nodiscard]] bool are_usable(const RecordList& records) const { return count_usable(records) == records.size(); }
   // Returns the size of the shard's data, as its replicas last reported it.
   [[nodiscard]] uint64_t estimate_used_bytes(const proto::ShardRecord& shard) const;
-  // Stores that estimate. Call after a report has changed it.
+  // The same for the part of it that is in the slots of snapshots.
+  [[nodiscard]] uint64_t estimate_slot_bytes(const proto::ShardRecord& shard) const;
+  // Stores estimate_used_bytes(). Call after a report has changed it.
   void update_used_bytes(const proto::ShardRecord& shard);
   // Returns what the new replicas of the move in progress have fetched.
   [[nodiscard]] uint64_t count_copied_bytes(const proto::ShardRecord& shard) const;

@@ -73,6 +73,7 @@ void reconcile_shard(ShardEditor& editor) {
     update_replicas(editor);
     update_standbys(editor);
     update_read_shares(editor);
+    update_snapshot_allowance(editor);
   } else {
     place_shard(editor);
   }

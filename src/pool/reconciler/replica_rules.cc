@@ -43,7 +43,7 @@ bool meets_target(const ShardEditor& editor, const proto::GrantRecord& replica) 
 
 // Only the grants of replicas limit the growth of volumes.
 bool covers_volumes(const ShardEditor& editor, const proto::GrantRecord& record) {
-  return record.grant().capacity_bytes() >= editor.get_state().get_min_grant_bytes(editor.get_index());
+  return get_amounts(record.grant()).capacity_bytes >= editor.get_state().get_min_grant_bytes(editor.get_index());
 }
 
 // The state may have changed since the auction that chose the intent.
@@ -278,11 +278,10 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   const RecordList standbys =
       filter_records(list_standbys(shard), [&](const auto& standby) { return observations.is_usable(standby); });
   Demand& demand = editor.add_demand(vacancies, retained, standbys);
-  demand.shard.grant =
-      replace_amounts(std::move(demand.shard.grant),
-                      get_higher_amounts(editor.get_required_amounts(),
-                                         editor.get_context().get_guaranteed_amounts(editor.get_index())));
-  demand.shard.grant.set_capacity_bytes(std::max(demand.shard.grant.capacity_bytes(), editor.get_min_replica_bytes()));
+  GrantAmounts amounts = get_higher_amounts(editor.get_required_amounts(),
+                                            editor.get_context().get_guaranteed_amounts(editor.get_index()));
+  amounts.capacity_bytes = std::max(amounts.capacity_bytes, editor.get_min_replica_bytes());
+  demand.shard.grant = replace_amounts(std::move(demand.shard.grant), amounts);
   demand.shard.grant.set_backfill_bytes(observations.estimate_used_bytes(shard));
 
   const Vacancy& first = vacancies.front();

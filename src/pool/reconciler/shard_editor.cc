@@ -64,6 +64,7 @@ GrantAmounts ReconcileContext::get_guaranteed_amounts(uint32_t shard_index) cons
   proto::PoolTarget next_target = state.get_target();
   next_target.set_copies(std::min(next_target.copies(), target.copies()));
   amounts = get_lower_amounts(get_target_amounts(next_target), get_target_amounts(target));
+  amounts.snapshot_bytes = state.get_shards()[static_cast<int>(shard_index)].snapshot_bytes();
   amounts.capacity_bytes = std::max({capacity_bytes, kBlockBytes, state.get_min_grant_bytes(shard_index)});
   return amounts;
 }
@@ -137,6 +138,8 @@ uint64_t ShardEditor::get_min_replica_bytes() const {
 GrantAmounts ShardEditor::get_repair_amounts(const proto::GrantRecord& record) const {
   GrantAmounts amounts = get_amounts(record.grant());
   if (record.has_unreduced_grant()) amounts = get_higher_amounts(amounts, get_amounts(record.unreduced_grant()));
+  // The slots may have grown during the replica's absence.
+  amounts.snapshot_bytes = std::max(amounts.snapshot_bytes, get_observations().estimate_slot_bytes(get_shard()));
   amounts = get_lower_amounts(amounts, context_.get_guaranteed_amounts(get_index()));
   amounts.capacity_bytes = std::max(amounts.capacity_bytes, get_min_replica_bytes());
   return amounts;

@@ -80,6 +80,7 @@ class ShardEditor {
   // Makes the records that `config` names ACTIVE, and those that it drops RELEASING.
   void set_config(proto::ShardConfig config);
   void set_move_cause(proto::MoveCause cause) { edit_shard().set_move_cause(cause); }
+  void set_snapshot_bytes(uint64_t byte_count) { edit_shard().set_snapshot_bytes(byte_count); }
   void clear_accepted_loss() { edit_shard().clear_is_loss_accepted(); }
   void set_amounts(GrantId grant_id, const GrantAmounts& amounts);
   void add_read_shares(GrantId grant_id, int32_t share_count);

@@ -47,19 +47,19 @@ proto::ShardRecord make_shard_record(const proto::ShardConfig& config, const pro
   return shard;
 }
 
-// Returns the smallest capacity that a replica of the shard has reported.
-std::optional<uint64_t> find_held_bytes(const proto::ShardConfig& config,
-                                        const std::map<ServerId, proto::MemberReport>& reports) {
-  std::optional<uint64_t> held_bytes;
+// Returns the smallest amounts that the replicas of the shard have reported.
+std::optional<GrantAmounts> find_held_amounts(const proto::ShardConfig& config,
+                                              const std::map<ServerId, proto::MemberReport>& reports) {
+  std::optional<GrantAmounts> held;
   for (const proto::ShardMember& replica : config.replicas()) {
     const auto report = reports.find(get_server_id(replica.server()));
     if (report == reports.end()) continue;
     for (const proto::GrantReport& entry : report->second.grants()) {
-      if (entry.grant().grant_id() == replica.grant_id())
-        held_bytes = std::min(held_bytes.value_or(UINT64_MAX), entry.grant().capacity_bytes());
+      const GrantAmounts amounts = get_amounts(entry.grant());
+      if (entry.grant().grant_id() == replica.grant_id()) held = get_lower_amounts(held.value_or(amounts), amounts);
     }
   }
-  return held_bytes;
+  return held;
 }
 
 proto::ShardPlan plan_collected_shards(const ReplicatedState& state, const proto::PoolLayout& collected) {
@@ -197,13 +197,14 @@ proto::PoolCommand make_recovery_command(const ReplicatedState& state, const pro
   for (proto::ShardConfig config : collected.shards()) {
     const uint32_t index = config.shard_index();
     config.set_rebuild_revision(revision + command.skipped_revision_count() + 1);
-    const uint64_t held_bytes = find_held_bytes(config, reports).value_or(plan.capacity_bytes(index));
+    const GrantAmounts held = find_held_amounts(config, reports).value_or(GrantAmounts{plan.capacity_bytes(index)});
     // A previous target keeps this shard from shrinking before the others have grown.
-    if (held_bytes > plan.capacity_bytes(index) && !header.has_previous_target())
+    if (held.capacity_bytes > plan.capacity_bytes(index) && !header.has_previous_target())
       *header.mutable_previous_target() = header.target();
-    *command.add_shards() =
+    proto::ShardRecord& shard = *command.add_shards() =
         make_shard_record(config, market::make_replica_grant(PoolId{header.pool_id()}, index, header.target(),
-                                                             held_bytes, plan.traffic_fractions(index)));
+                                                             held.capacity_bytes, plan.traffic_fractions(index)));
+    shard.set_snapshot_bytes(held.snapshot_bytes);
   }
   add_event(command, "group_rebuilt",
             "rebuilt the pool's group, and merged the layout that the members store; changes that only "

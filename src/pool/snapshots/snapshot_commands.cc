@@ -48,6 +48,12 @@ uint64_t count_largest_part_blocks(const ReplicatedState& state, const proto::Vo
   return std::ranges::max(part_bytes) / kBlockBytes;
 }
 
+Status make_hold_error(const ReplicatedState& state, const proto::VolumeLayout& volume,
+                       const VolumeSnapshot& snapshot) {
+  return absl::FailedPreconditionError(fmt::format("snapshot {}@{} is held; release it with `fedpool snapshot release`",
+                                                   format_volume_name(state, volume.name()), snapshot.name()));
+}
+
 Status add_snapshot(const ReplicatedState& state, VolumeSnapshot snapshot, proto::VolumeLayout& volume) {
   remove_pending_snapshot(state, volume);
   const std::string volume_name = format_volume_name(state, volume.name());
@@ -115,6 +121,7 @@ Result<proto::PoolCommand> make_begin_command(const ReplicatedState& state, prot
   snapshot.set_is_expendable(request.is_expendable());
   snapshot.set_state(VolumeSnapshot::PENDING);
   snapshot.set_request_id(request.request_id());
+  snapshot.set_is_held(false);
   for (const proto::CreateSnapshotRequest::Target& target : request.targets()) {
     snapshot.set_name(target.snapshot_name());
     proto::VolumeLayout& volume = *command.add_volumes() = *state.find_volume(VolumeId{target.volume_id()});
@@ -179,9 +186,45 @@ Result<proto::PoolCommand> make_delete_command(const ReplicatedState& state,
     return absl::FailedPreconditionError(fmt::format(
         "snapshot {}@{} is being created; repeat the command once that has ended", volume_name, snapshot->name()));
   }
+  if (snapshot->is_held()) return make_hold_error(state, volume, *snapshot);
   add_event(command, "snapshot_deleted", fmt::format("deleted snapshot {}@{}", volume.name(), snapshot->name()));
   snapshots.erase(snapshot);
   volume.set_removal_revision(get_next_revision(state));
+  return command;
+}
+
+Result<proto::PoolCommand> make_hold_command(const ReplicatedState& state,
+                                             const proto::SetSnapshotHoldRequest& request) {
+  const auto stored = find_named_volume(state, request.volume_name(), std::nullopt);
+  FEDPOOL_RETURN_IF_ERROR(stored.status());
+  proto::PoolCommand command;
+  proto::VolumeLayout& volume = *command.add_volumes() = **stored;
+  const std::string volume_name = format_volume_name(state, volume.name());
+  const auto snapshot =
+      std::ranges::find(*volume.mutable_snapshots(), request.snapshot_id(), &VolumeSnapshot::snapshot_id);
+  if (snapshot == volume.mutable_snapshots()->end())
+    return absl::NotFoundError(fmt::format("volume {} has no snapshot_id={}", volume_name, request.snapshot_id()));
+  if (snapshot->is_held() == request.is_held()) return proto::PoolCommand();
+  if (snapshot->state() != VolumeSnapshot::READY) {
+    return absl::FailedPreconditionError(
+        fmt::format("snapshot {}@{} {}", volume_name, snapshot->name(),
+                    snapshot->state() == VolumeSnapshot::EXPIRED ? "has expired" : "is being created"));
+  }
+  snapshot->set_is_held(request.is_held());
+  const std::string verb = request.is_held() ? "held" : "released";
+  add_event(command, "snapshot_" + verb, fmt::format("{} snapshot {}@{}", verb, volume.name(), snapshot->name()));
+  return command;
+}
+
+proto::PoolCommand make_expiry_command(const ReplicatedState& state, VolumeId volume_id, uint64_t snapshot_id,
+                                       std::string_view cause) {
+  proto::PoolCommand command;
+  proto::VolumeLayout& volume = *command.add_volumes() = *state.find_volume(volume_id);
+  const auto snapshot = std::ranges::find(*volume.mutable_snapshots(), snapshot_id, &VolumeSnapshot::snapshot_id);
+  snapshot->set_state(VolumeSnapshot::EXPIRED);
+  volume.set_removal_revision(get_next_revision(state));
+  add_event(command, "snapshot_expired",
+            fmt::format("the expendable snapshot {}@{} expired because {}", volume.name(), snapshot->name(), cause));
   return command;
 }
 
@@ -191,6 +234,11 @@ proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId v
   if (stored != nullptr && stored->cleaned_revision() < task_revision)
     (*command.add_volumes() = *stored).set_cleaned_revision(task_revision);
   return command;
+}
+
+Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume) {
+  const auto held = std::ranges::find_if(volume.snapshots(), &VolumeSnapshot::is_held);
+  return held == volume.snapshots().end() ? absl::OkStatus() : make_hold_error(state, volume, *held);
 }
 
 bool has_pending_snapshot(const proto::VolumeLayout& volume) {

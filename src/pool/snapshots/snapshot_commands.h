@@ -32,9 +32,16 @@ Result<proto::PoolCommand> make_complete_command(const ReplicatedState& state, c
 proto::PoolCommand make_abort_command(const ReplicatedState& state, const VolumeIds& volume_ids);
 Result<proto::PoolCommand> make_delete_command(const ReplicatedState& state,
                                                const proto::DeleteSnapshotRequest& request);
+Result<proto::PoolCommand> make_hold_command(const ReplicatedState& state,
+                                             const proto::SetSnapshotHoldRequest& request);
+// The snapshot must be READY.
+proto::PoolCommand make_expiry_command(const ReplicatedState& state, VolumeId volume_id, uint64_t snapshot_id,
+                                       std::string_view cause);
 // Records the success of a CLEANUP task with `task_revision`.
 proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId volume_id, uint64_t task_revision);
 
+// Fails with kFailedPrecondition if a snapshot of the volume is held.
+Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume);
 bool has_pending_snapshot(const proto::VolumeLayout& volume);
 // Whether a shard may have a cut without a record: after a removal, and after a rebuild of the pool's group.
 bool needs_cleanup(const ReplicatedState& state, const proto::VolumeLayout& volume);

@@ -8,6 +8,8 @@
 #include "base/log.h"
 #include "base/quantity.h"
 #include "pool/manager/change_confirmation.h"
+#include "pool/snapshots/snapshot_space.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -20,12 +22,20 @@ constexpr Duration kCleanupTimeout = 10min;
 constexpr Duration kMinCleanupRetryDelay = 1s;
 constexpr Duration kMaxCleanupRetryDelay = 1min;
 constexpr size_t kMaxCleanupTaskCount = 16;
+// Long enough for the space of a snapshot that has just been deleted.
+constexpr Duration kLimitTimeout = 2s;
+// Long enough for the start of a move.
+constexpr Duration kAllowanceTimeout = 8s;
+// Also the time that members have to report the effect of an expiry.
+constexpr Duration kExpiryCheckInterval = 1s;
+constexpr Duration kSpacePollInterval = 100ms;
 
 }  // namespace
 
 SnapshotManager::SnapshotManager(ManagerContext& context, TaskRunner& local_runner, ChangeCommitter commit_change)
     : context_(context), commit_change_(std::move(commit_change)), dispatcher_(context.server.runtime, local_runner) {
   tasks_.spawn(resume_cleanups());
+  tasks_.spawn(expire_snapshots());
 }
 
 bool SnapshotManager::is_any_locked(const VolumeIds& volume_ids) const {
@@ -81,12 +91,16 @@ Task<Result<uint64_t>> SnapshotManager::create_with_lock(const proto::CreateSnap
     maybe_start_cleanup(volume_id);
   }
   volumes_unlocked_.notify_all();
+  snapshots_changed_.notify_all();
   co_return snapshot_id;
 }
 
 Task<Result<uint64_t>> SnapshotManager::create_snapshots(const proto::CreateSnapshotRequest& request,
                                                          const VolumeIds& volume_ids) {
   const ReplicatedState& state = context_.state;
+  // An invalid or repeated request gets its own answer.
+  if (const auto command = make_begin_command(state, request, 0); command.ok() && !command->volumes().empty())
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_below_limit());
   Status status;
   for (int attempt = 1; attempt <= kMaxCutAttemptCount; ++attempt) {
     proto::SnapshotTask task;
@@ -102,6 +116,7 @@ Task<Result<uint64_t>> SnapshotManager::create_snapshots(const proto::CreateSnap
     if (created_id) co_return *created_id;
     if (const Confirmation confirmation = co_await confirm_catalog(context_); !confirmation.ok())
       co_return absl::FailedPreconditionError("no snapshot was taken: " + get_message(confirmation.status()));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_allowances(task));
     // A gateway that reaches the manager may be unable to reach a shard.
     status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/attempt < kMaxCutAttemptCount, kCutTimeout);
     if (!status.ok()) continue;
@@ -114,8 +129,86 @@ Task<Result<uint64_t>> SnapshotManager::create_snapshots(const proto::CreateSnap
                    fmt::format("no snapshot was taken in {} attempts: {}", kMaxCutAttemptCount, get_message(status)));
 }
 
+Task<Status> SnapshotManager::wait_until_below_limit() {
+  const ReplicatedState& state = context_.state;
+  const TimePoint deadline = context_.get_time() + kLimitTimeout;
+  while (is_snapshot_limit_reached(state, context_.observations) && !find_expendable_snapshot(state)) {
+    if (context_.get_time() >= deadline) {
+      co_return absl::ResourceExhaustedError(
+          fmt::format("the snapshots of pool {} use {}, and its limit is {}; delete snapshots, or raise the pool's "
+                      "--snapshot-limit",
+                      state.get_header().name(), format_size(sum_slot_bytes(state, context_.observations)),
+                      format_size(get_snapshot_limit(state.get_target()))));
+    }
+    co_await sleep_for(context_.server.runtime, kSpacePollInterval);
+  }
+  co_return absl::OkStatus();
+}
+
+// Otherwise the first overwrite after the cut would stop the volume's writes.
+Task<Status> SnapshotManager::wait_for_allowances(const proto::SnapshotTask& task) {
+  const Observations& observations = context_.observations;
+  const TimePoint deadline = context_.get_time() + kAllowanceTimeout;
+  for (const proto::VolumeLayout& volume : task.volumes()) {
+    for (const uint32_t index : replication::list_volume_shards(volume)) {
+      while (!has_snapshot_space(observations, context_.state.get_shards()[static_cast<int>(index)])) {
+        if (context_.get_time() < deadline) {
+          co_await context_.changed.wait_until(deadline);
+          continue;
+        }
+        const std::string& shortfall = observations.shards[index].replica_auctions.reason;
+        co_return absl::ResourceExhaustedError(
+            fmt::format("no snapshot was taken, because the servers of shard {} have granted no space for it{}", index,
+                        shortfall.empty() ? "" : ": " + shortfall));
+      }
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+// One at a time, because the space that an expiry frees is known only afterwards.
+Task<> SnapshotManager::expire_snapshots() {
+  const ReplicatedState& state = context_.state;
+  while (true) {
+    co_await sleep_for(context_.server.runtime, kExpiryCheckInterval);
+    if (context_.needs_recovery()) continue;
+    if (!find_expendable_snapshot(state)) co_await snapshots_changed_.wait();
+    if (!choose_expiring_snapshot(state, context_.observations)) continue;
+    // The cleanups in progress may free enough. Later ones do not delay the expiry.
+    const TimePoint deadline = context_.get_time() + kMaxCleanupRetryDelay;
+    for (const VolumeId volume_id : VolumeIds(cleaning_ids_)) {
+      while (cleaning_ids_.contains(volume_id) && context_.get_time() < deadline)
+        co_await sleep_for(context_.server.runtime, kSpacePollInterval);
+    }
+    co_await sleep_for(context_.server.runtime, kExpiryCheckInterval);
+    std::optional<SnapshotRef> snapshot;
+    (co_await commit_change_([&] {
+      snapshot = choose_expiring_snapshot(state, context_.observations);
+      // While the volume's slots cannot be cleared, a further expiry would free nothing.
+      if (!snapshot || needs_cleanup(state, *state.find_volume(snapshot->volume_id))) return proto::PoolCommand();
+      return make_expiry_command(state, snapshot->volume_id, snapshot->snapshot_id,
+                                 is_snapshot_limit_reached(state, context_.observations)
+                                     ? "the pool reached its snapshot limit"
+                                     : "no server can grant more snapshot space");
+    })).IgnoreError();
+    if (snapshot) maybe_start_cleanup(snapshot->volume_id);
+  }
+}
+
+ResponseTask<proto::SetSnapshotHoldRequest> SnapshotManager::handle_request(proto::SetSnapshotHoldRequest request) {
+  const Status status = co_await commit_change_([&] { return make_hold_command(context_.state, request); });
+  snapshots_changed_.notify_all();
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  const Confirmation confirmation = co_await confirm_catalog(context_);
+  FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
+  proto::SetSnapshotHoldRequest::Response response;
+  response.set_warning(*confirmation);
+  co_return response;
+}
+
 ResponseTask<proto::DeleteSnapshotRequest> SnapshotManager::handle_request(proto::DeleteSnapshotRequest request) {
   const Status status = co_await commit_change_([&] { return make_delete_command(context_.state, request); });
+  snapshots_changed_.notify_all();
   if (const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name()))
     maybe_start_cleanup(VolumeId{volume->volume_id()});
   // A caller that repeats an unconfirmed deletion takes kNotFound for its confirmation.

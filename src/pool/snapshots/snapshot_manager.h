@@ -13,9 +13,10 @@ namespace fedpool::pool {
 template <typename Request>
 concept SnapshotRequest =
     std::same_as<Request, proto::CreateSnapshotRequest> || std::same_as<Request, proto::DeleteSnapshotRequest> ||
-    std::same_as<Request, proto::PollTasksRequest> || std::same_as<Request, proto::FinishTaskRequest>;
+    std::same_as<Request, proto::SetSnapshotHoldRequest> || std::same_as<Request, proto::PollTasksRequest> ||
+    std::same_as<Request, proto::FinishTaskRequest>;
 
-// The part of a manager that creates and deletes snapshots. See journal/snapshots.md.
+// The part of a manager that creates, deletes and expires snapshots. See journal/snapshots.md.
 // Invariant: no task starts before a catalog with its revision is confirmed.
 // Invariant: a PENDING record of a volume that is not locked belongs to no request, and is about to be removed.
 class SnapshotManager {
@@ -28,6 +29,7 @@ class SnapshotManager {
   // The tasks must end before the object is destroyed.
   ResponseTask<proto::CreateSnapshotRequest> handle_request(proto::CreateSnapshotRequest request);
   ResponseTask<proto::DeleteSnapshotRequest> handle_request(proto::DeleteSnapshotRequest request);
+  ResponseTask<proto::SetSnapshotHoldRequest> handle_request(proto::SetSnapshotHoldRequest request);
   ResponseTask<proto::PollTasksRequest> handle_request(proto::PollTasksRequest request);
   ResponseTask<proto::FinishTaskRequest> handle_request(proto::FinishTaskRequest request);
 
@@ -37,6 +39,10 @@ class SnapshotManager {
   // Returns the snapshot_id. May leave PENDING records if it fails.
   Task<Result<uint64_t>> create_snapshots(const proto::CreateSnapshotRequest& request, const VolumeIds& volume_ids);
   Task<Result<uint64_t>> create_with_lock(const proto::CreateSnapshotRequest& request, const VolumeIds& volume_ids);
+  // Both fail with kResourceExhausted.
+  Task<Status> wait_until_below_limit();
+  Task<Status> wait_for_allowances(const proto::SnapshotTask& task);
+  Task<> expire_snapshots();
   Task<> resume_cleanups();
   void maybe_start_cleanup(VolumeId volume_id);
   [[nodiscard]] bool is_cleanup_due(VolumeId volume_id) const;
@@ -52,6 +58,8 @@ class SnapshotManager {
   VolumeIds cleaning_ids_;  // Those with a clean_volume().
   size_t cleanup_task_count_ = 0;
   Condition cleanup_task_ended_{context_.server.runtime};
+  // Notified when find_expendable_snapshot() may have gained a result.
+  Condition snapshots_changed_{context_.server.runtime};
   TaskScope tasks_;
 };
 

@@ -194,6 +194,7 @@ proto::PoolTarget merge_target(proto::PoolTarget target, const proto::SetPoolTar
   if (request.has_copies()) target.set_copies(request.copies());
   if (request.has_write_percent()) target.set_write_percent(request.write_percent());
   if (request.has_request_bytes()) target.set_request_bytes(shaper::encode_request_bytes(request.request_bytes()));
+  if (request.has_snapshot_limit_bytes()) target.set_snapshot_limit_bytes(request.snapshot_limit_bytes());
   return target;
 }
 
@@ -205,12 +206,13 @@ Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, con
         "--capacity {} is below the {} that the volumes of pool {} take; delete a volume first",
         format_size(target.capacity_bytes()), format_size(state.get_volume_bytes()), state.get_header().name()));
   }
-  proto::PoolCommand command =
-      make_header_command(state, "target_changed",
-                          fmt::format("the target is {}, {} IOPS, p99 {}, {} copies, {}% writes, requests of {}",
-                                      format_size(target.capacity_bytes()), format_count(target.iops()),
-                                      format_duration(target.p99_us() * 1us), target.copies(), target.write_percent(),
-                                      format_size(shaper::get_request_bytes(target.request_bytes()))));
+  proto::PoolCommand command = make_header_command(
+      state, "target_changed",
+      fmt::format(
+          "the target is {}, {} IOPS, p99 {}, {} copies, {}% writes, requests of {}{}",
+          format_size(target.capacity_bytes()), format_count(target.iops()), format_duration(target.p99_us() * 1us),
+          target.copies(), target.write_percent(), format_size(shaper::get_request_bytes(target.request_bytes())),
+          target.snapshot_limit_bytes() == 0 ? "" : ", snapshots up to " + format_size(target.snapshot_limit_bytes())));
   proto::PoolHeader& header = *command.mutable_header();
   if (!header.has_previous_target()) *header.mutable_previous_target() = header.target();
   *header.mutable_target() = target;
@@ -340,6 +342,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
   const proto::VolumeLayout* volume = find_requested_volume(state, request);
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
+  FEDPOOL_RETURN_IF_ERROR(check_no_hold(state, *volume));
   proto::PoolCommand command = make_header_command(state, "volume_deleted", "deleted volume " + request.name());
   command.add_deleted_volume_ids(volume->volume_id());
   maybe_repeat_plan(state, *volume, command);

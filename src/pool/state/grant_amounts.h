@@ -8,11 +8,12 @@
 namespace fedpool::pool {
 
 struct GrantAmounts {
-  uint64_t capacity_bytes = 0;
+  uint64_t capacity_bytes = 0;  // Unlike that of a proto::Grant, it excludes snapshot_bytes.
   double iops = 0;
   double write_iops = 0;
   uint64_t p99_us = 0;
   uint64_t request_bytes = kIoUnitBytes;
+  uint64_t snapshot_bytes = 0;
 
   bool operator==(const GrantAmounts&) const = default;
 };

@@ -58,6 +58,7 @@ ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
     : snapshot_(std::move(snapshot)),
       allocated_bytes_(snapshot_.shards_size()),
       object_counts_(snapshot_.shards_size()),
+      preserved_volume_bytes_(snapshot_.shards_size()),
       catalog_change_base_(snapshot_.catalog_revision()) {
   for (proto::VolumeLayout& volume : *snapshot_.mutable_volumes()) {
     replication::compact_volume(volume);
@@ -91,6 +92,7 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
     }
     allocated_bytes_.resize(snapshot_.shards_size());
     object_counts_.resize(snapshot_.shards_size());
+    preserved_volume_bytes_.resize(snapshot_.shards_size());
   }
   for (const proto::ShardRecord& shard : command.shards()) apply_shard(shard);
   if (has_volume_change) apply_volumes(command);
@@ -215,7 +217,11 @@ void ReplicatedState::index_volume(const proto::VolumeLayout& volume, int sign) 
   catalog_bytes_ += sign * (kCatalogEntryBytes + volume.ByteSizeLong());
   std::vector<uint64_t> volume_bytes(allocated_bytes_.size());
   add_allocated_bytes(volume, volume_bytes);
+  const bool is_preserved = std::ranges::any_of(volume.snapshots(), [](const proto::VolumeSnapshot& snapshot) {
+    return snapshot.state() != proto::VolumeSnapshot::EXPIRED;
+  });
   for (size_t index = 0; index < volume_bytes.size(); ++index) {
+    if (is_preserved) preserved_volume_bytes_[index] += sign * volume_bytes[index];
     allocated_bytes_[index] += sign * volume_bytes[index];
     object_counts_[index] += volume_bytes[index] > 0 ? sign : 0;
   }
@@ -246,7 +252,11 @@ proto::Grant ReplicatedState::make_required_grant(uint32_t shard_index) const {
 proto::Grant ReplicatedState::make_grant(uint32_t shard_index, double traffic_fraction) const {
   const uint64_t capacity_bytes =
       std::max(get_plan().capacity_bytes(shard_index), compute_object_capacity(object_counts_[shard_index]));
-  return market::make_replica_grant(get_pool_id(), shard_index, get_target(), capacity_bytes, traffic_fraction);
+  const uint64_t snapshot_bytes = get_shards()[static_cast<int>(shard_index)].snapshot_bytes();
+  proto::Grant grant = market::make_replica_grant(get_pool_id(), shard_index, get_target(),
+                                                  capacity_bytes + snapshot_bytes, traffic_fraction);
+  grant.set_snapshot_bytes(snapshot_bytes);
+  return grant;
 }
 
 proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& selection) const {

@@ -48,6 +48,8 @@ class ReplicatedState {
   [[nodiscard]] const std::vector<uint64_t>& get_allocated_bytes() const { return allocated_bytes_; }
   // Returns, by shard_index, how many volumes have a stripe in the shard.
   [[nodiscard]] const std::vector<uint64_t>& get_object_counts() const { return object_counts_; }
+  // Returns the part of get_allocated_bytes() that belongs to volumes with a snapshot that has not expired.
+  [[nodiscard]] const std::vector<uint64_t>& get_preserved_volume_bytes() const { return preserved_volume_bytes_; }
   // Returns the metadata space that the volumes and credentials take in a member's catalog.
   [[nodiscard]] uint64_t get_catalog_bytes() const { return catalog_bytes_; }
   // Returns the capacity that a replica of the shard needs for those bytes and objects.
@@ -76,6 +78,7 @@ class ReplicatedState {
   VolumeNameIndex name_index_;
   std::vector<uint64_t> allocated_bytes_;
   std::vector<uint64_t> object_counts_;
+  std::vector<uint64_t> preserved_volume_bytes_;
   uint64_t catalog_bytes_ = 0;
   // Every change of a record after catalog_change_base_, with its revision, oldest first.
   std::deque<std::pair<uint64_t, CatalogKey>> catalog_changes_;

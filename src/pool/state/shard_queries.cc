@@ -100,7 +100,8 @@ uint64_t get_held_bytes(const proto::ShardRecord& shard) {
   uint64_t held_bytes = shard.has_config() ? UINT64_MAX : 0;
   for (const MemberField* replicas : {&shard.config().replicas(), &shard.config().next_replicas()}) {
     for (const proto::ShardMember& replica : *replicas) {
-      held_bytes = std::min(held_bytes, get_record(shard, GrantId{replica.grant_id()}).grant().capacity_bytes());
+      held_bytes =
+          std::min(held_bytes, get_amounts(get_record(shard, GrantId{replica.grant_id()}).grant()).capacity_bytes);
     }
   }
   return held_bytes;

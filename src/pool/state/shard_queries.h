@@ -56,7 +56,7 @@ RecordList list_standby_intents(const proto::ShardRecord& shard);
 // Whether `record` is a final replica that follows another one in the same rack.
 bool is_rack_duplicate(const proto::ShardRecord& shard, const proto::GrantRecord& record);
 
-// Returns the capacity that every replica holds, a leaving one too; 0 if the shard has no config.
+// Returns the capacity that every replica holds for volumes, a leaving one too; 0 if the shard has no config.
 uint64_t get_held_bytes(const proto::ShardRecord& shard);
 // Whether the replica holds `amounts`, adjusted by its shares of the reads.
 bool holds_amounts(const proto::GrantRecord& replica, const GrantAmounts& amounts);

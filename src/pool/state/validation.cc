@@ -30,6 +30,8 @@ Status validate_target(const proto::PoolTarget& target) {
   FEDPOOL_RETURN_IF_ERROR(check_range("--copies", target.copies(), 1, replication::kMaxCopies, format_count));
   FEDPOOL_RETURN_IF_ERROR(
       check_range("--request-size", shaper::get_request_bytes(target.request_bytes()), kBlockBytes, kMiB, format_size));
+  FEDPOOL_RETURN_IF_ERROR(
+      check_range("--snapshot-limit", target.snapshot_limit_bytes(), 0, kMaxCapacityBytes, format_size));
   return check_range("--write-percent", target.write_percent(), 0, 100, format_count);
 }
 

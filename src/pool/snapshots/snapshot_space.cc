@@ -1,0 +1,102 @@
+#include "pool/snapshots/snapshot_space.h"
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "pool/state/volume_allocation.h"
+
+namespace fedpool::pool {
+namespace {
+
+using proto::VolumeSnapshot;
+
+constexpr uint64_t kMinHeadroomBytes = 16 * kMiB;
+constexpr uint64_t kVolumeBytesPerHeadroomByte = 50;
+// Half of it remains when an allowance starts to grow, and must outlast an election.
+constexpr Duration kHeadroomDuration = 30s;
+
+// Returns by how much a new allowance exceeds the slots. One snapshot cannot take more than its volume has.
+uint64_t compute_headroom_bytes(const ReplicatedState& state, uint32_t shard_index) {
+  const uint64_t volume_bytes = state.get_preserved_volume_bytes()[shard_index];
+  if (volume_bytes == 0) return 0;
+  const GrantAmounts amounts = get_amounts(state.make_required_grant(shard_index));
+  const auto written_bytes = static_cast<uint64_t>(amounts.write_iops * to_seconds(kHeadroomDuration)) *
+                             std::min(amounts.request_bytes, kIoUnitBytes);
+  return std::min(volume_bytes,
+                  std::max({kMinHeadroomBytes, volume_bytes / kVolumeBytesPerHeadroomByte, written_bytes}));
+}
+
+bool are_slots_counted(const Observations& observations, const proto::ShardRecord& shard) {
+  return std::ranges::any_of(list_replicas(shard), [&](const proto::GrantRecord* replica) {
+    const proto::GrantReport* report = observations.find_report(*replica);
+    return report != nullptr && report->is_current() && !report->has_uncounted_slots();
+  });
+}
+
+}  // namespace
+
+uint64_t choose_allowance(const ReplicatedState& state, const Observations& observations,
+                          const proto::ShardRecord& shard) {
+  const uint64_t headroom_bytes = compute_headroom_bytes(state, shard.shard_index());
+  const uint64_t slot_bytes = observations.estimate_slot_bytes(shard);
+  const bool is_too_small = shard.snapshot_bytes() < slot_bytes + headroom_bytes / 2;
+  const bool is_too_large =
+      shard.snapshot_bytes() > slot_bytes + 2 * headroom_bytes && are_slots_counted(observations, shard);
+  return is_too_small || is_too_large ? round_up(slot_bytes + headroom_bytes, kBlockBytes) : shard.snapshot_bytes();
+}
+
+bool has_snapshot_space(const Observations& observations, const proto::ShardRecord& shard) {
+  return std::ranges::all_of(list_final_replicas(shard), [&](const proto::GrantRecord* replica) {
+    const proto::GrantReport* report = observations.find_report(*replica);
+    return report == nullptr || report->slot_bytes() < report->grant().snapshot_bytes();
+  });
+}
+
+bool is_allowance_refused(const Observations& observations, const proto::ShardRecord& shard) {
+  return shard.snapshot_bytes() > 0 &&
+         std::ranges::any_of(list_final_replicas(shard), [&](const proto::GrantRecord* replica) {
+           const proto::GrantReport* report = observations.find_report(*replica);
+           return report != nullptr && report->grant().snapshot_bytes() < shard.snapshot_bytes() &&
+                  observations.find_rejection(*replica) != nullptr;
+         });
+}
+
+bool is_allowance_blocked(const Observations& observations, const proto::ShardRecord& shard) {
+  return is_allowance_refused(observations, shard) &&
+         !observations.shards[shard.shard_index()].replica_auctions.reason.empty();
+}
+
+uint64_t sum_slot_bytes(const ReplicatedState& state, const Observations& observations) {
+  uint64_t slot_bytes = 0;
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (shard.snapshot_bytes() > 0) slot_bytes += observations.estimate_slot_bytes(shard);
+  }
+  return slot_bytes;
+}
+
+bool is_snapshot_limit_reached(const ReplicatedState& state, const Observations& observations) {
+  return sum_slot_bytes(state, observations) >= get_snapshot_limit(state.get_target());
+}
+
+std::optional<SnapshotRef> find_expendable_snapshot(const ReplicatedState& state, std::optional<uint32_t> shard_index) {
+  std::optional<SnapshotRef> oldest;
+  for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
+    const auto first = std::ranges::find(volume.snapshots(), VolumeSnapshot::READY, &VolumeSnapshot::state);
+    if (first == volume.snapshots().end() || !first->is_expendable() || first->is_held()) continue;
+    if (oldest && oldest->snapshot_id <= first->snapshot_id()) continue;
+    if (!shard_index || count_shard_blocks(volume, *shard_index) > 0)
+      oldest = {VolumeId{volume.volume_id()}, first->snapshot_id()};
+  }
+  return oldest;
+}
+
+std::optional<SnapshotRef> choose_expiring_snapshot(const ReplicatedState& state, const Observations& observations) {
+  if (is_snapshot_limit_reached(state, observations)) return find_expendable_snapshot(state);
+  for (const proto::ShardRecord& shard : state.get_shards()) {
+    if (!is_allowance_blocked(observations, shard)) continue;
+    if (const auto snapshot = find_expendable_snapshot(state, shard.shard_index())) return snapshot;
+  }
+  return std::nullopt;
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,90 @@
+#include "replication/slot_counter.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "replication/control_block.h"
+#include "runtime/condition.h"
+
+namespace fedpool::replication {
+namespace {
+
+constexpr Duration kCountInterval = 50ms;
+constexpr Duration kDecreaseReportInterval = 500ms;
+
+}  // namespace
+
+void SlotCounter::set_volumes(std::shared_ptr<const VolumeSet> volumes) {
+  volumes_ = std::move(volumes);
+  if (volumes_->slot_blocks.empty() && counts_.empty()) return;
+  are_volumes_changed_ = true;
+  maybe_start_counting();
+}
+
+void SlotCounter::record_write(VolumeId volume_id, BlockRange blocks) {
+  if (blocks.end <= kMinSlotBlocks || blocks.begin >= kControlBlockIndex) return;
+  const auto slot_blocks = volumes_->slot_blocks.find(volume_id);
+  if (slot_blocks == volumes_->slot_blocks.end() || blocks.end <= slot_blocks->second) return;
+  // A longer write has no data.
+  if (blocks.size() <= store::kMaxTransferBlocks) uncounted_bytes_ += blocks.size() * kBlockBytes;
+  changed_ids_.insert(volume_id);
+  maybe_start_counting();
+}
+
+void SlotCounter::maybe_start_counting() {
+  if (!std::exchange(is_counting_, true)) tasks_.spawn(count_changes());
+}
+
+Task<> SlotCounter::count_changes() {
+  co_await sleep_for(scheduler_, 0s);  // The caller may be changing the volumes.
+  while (!changed_ids_.empty() || are_volumes_changed_ || has_unreported_decrease_) {
+    if (std::exchange(are_volumes_changed_, false)) apply_volumes();
+    const uint64_t counted_bytes = uncounted_bytes_;
+    for (const VolumeId volume_id : std::exchange(changed_ids_, {})) {
+      const auto count = counts_.find(volume_id);
+      if (count == counts_.end()) continue;
+      // After a read error, the previous count stays until the next write.
+      const Result<uint64_t> byte_count =
+          co_await store_.count_data_bytes({grant_id_, volume_id}, {count->second.slot_blocks, kControlBlockIndex});
+      if (byte_count.ok()) set_count(count->second, *byte_count);
+    }
+    uncounted_bytes_ -= counted_bytes;
+    // The manager learns of growth in ever smaller steps as the allowance runs out.
+    const uint64_t step_bytes = (allowance_bytes_ - std::min(allowance_bytes_, reported_bytes_)) / 4;
+    if (!std::exchange(has_counted_, true) || slot_bytes_ > reported_bytes_ + step_bytes ||
+        (has_unreported_decrease_ && scheduler_.get_time() >= report_time_ + kDecreaseReportInterval)) {
+      report_count();
+    }
+    co_await sleep_for(scheduler_, kCountInterval);
+  }
+  is_counting_ = false;
+}
+
+void SlotCounter::apply_volumes() {
+  for (auto count = counts_.begin(); count != counts_.end();) {
+    if (volumes_->slot_blocks.contains(count->first)) {
+      ++count;
+    } else {
+      set_count(count->second, 0);
+      count = counts_.erase(count);
+    }
+  }
+  for (const auto& [volume_id, slot_blocks] : volumes_->slot_blocks) {
+    if (std::exchange(counts_[volume_id].slot_blocks, slot_blocks) != slot_blocks) changed_ids_.insert(volume_id);
+  }
+}
+
+void SlotCounter::set_count(Count& count, uint64_t byte_count) {
+  has_unreported_decrease_ |= byte_count < count.byte_count;
+  slot_bytes_ += byte_count - std::exchange(count.byte_count, byte_count);
+  reported_bytes_ = std::min(reported_bytes_, slot_bytes_);
+}
+
+void SlotCounter::report_count() {
+  reported_bytes_ = slot_bytes_;
+  report_time_ = scheduler_.get_time();
+  has_unreported_decrease_ = false;
+  request_report_();
+}
+
+}  // namespace fedpool::replication

@@ -27,6 +27,12 @@ std::vector<uint32_t> list_volume_shards(const proto::VolumeLayout& volume) {
   return indices;
 }
 
+bool has_unexpired_snapshot(const proto::VolumeLayout& volume) {
+  return std::ranges::any_of(volume.snapshots(), [](const proto::VolumeSnapshot& snapshot) {
+    return snapshot.state() != proto::VolumeSnapshot::EXPIRED;
+  });
+}
+
 void compact_volume(proto::VolumeLayout& volume) {
   for (proto::VolumeSegment& segment : *volume.mutable_segments()) {
     const auto& indices = segment.shard_indices();

@@ -12,6 +12,8 @@ std::vector<uint32_t> list_shard_indices(const proto::VolumeSegment& segment);
 // Returns the shards in which the volume has a stripe. Sorted.
 std::vector<uint32_t> list_volume_shards(const proto::VolumeLayout& volume);
 
+bool has_unexpired_snapshot(const proto::VolumeLayout& volume);
+
 // Uses shard_bitmap wherever that is smaller.
 void compact_volume(proto::VolumeLayout& volume);
 

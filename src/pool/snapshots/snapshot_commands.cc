@@ -228,6 +228,28 @@ proto::PoolCommand make_expiry_command(const ReplicatedState& state, VolumeId vo
   return command;
 }
 
+proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::set<uint32_t>& shard_indices) {
+  proto::PoolCommand command;
+  for (const proto::VolumeLayout& stored : state.get_snapshot().volumes()) {
+    if (!replication::has_unexpired_snapshot(stored) ||
+        std::ranges::none_of(replication::list_volume_shards(stored),
+                             [&](uint32_t index) { return shard_indices.contains(index); })) {
+      continue;
+    }
+    proto::VolumeLayout& volume = *command.add_volumes() = stored;
+    remove_pending_snapshot(state, volume);
+    for (VolumeSnapshot& snapshot : *volume.mutable_snapshots()) {
+      snapshot.set_state(VolumeSnapshot::EXPIRED);
+      snapshot.set_is_held(false);
+    }
+    volume.set_removal_revision(get_next_revision(state));
+    add_event(command, "snapshot_expired",
+              fmt::format("the snapshots of volume {} expired because a recovery gave up writes to it", volume.name()));
+    break;
+  }
+  return command;
+}
+
 proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId volume_id, uint64_t task_revision) {
   proto::PoolCommand command;
   const proto::VolumeLayout* stored = state.find_volume(volume_id);

@@ -195,6 +195,24 @@ Task<> SnapshotManager::expire_snapshots() {
   }
 }
 
+Task<Status> SnapshotManager::expire_damaged_snapshots(proto::PoolRecovery recovery) {
+  std::set<uint32_t> shard_indices;
+  for (const proto::ShardRecovery& shard : recovery.shards()) {
+    if (shard.may_lack_known_writes()) shard_indices.insert(shard.shard_index());
+  }
+  for (bool is_finished = shard_indices.empty(); !is_finished;) {
+    std::optional<VolumeId> volume_id;
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.log.commit_command([&] {
+      proto::PoolCommand command = make_loss_command(context_.state, shard_indices);
+      if (!command.volumes().empty()) volume_id = VolumeId{command.volumes(0).volume_id()};
+      return command;
+    }));
+    if (volume_id) maybe_start_cleanup(*volume_id);
+    is_finished = !volume_id;
+  }
+  co_return absl::OkStatus();
+}
+
 ResponseTask<proto::SetSnapshotHoldRequest> SnapshotManager::handle_request(proto::SetSnapshotHoldRequest request) {
   const Status status = co_await commit_change_([&] { return make_hold_command(context_.state, request); });
   snapshots_changed_.notify_all();

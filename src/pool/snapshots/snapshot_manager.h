@@ -5,6 +5,7 @@
 
 #include "base/task_scope.h"
 #include "pool/manager/manager_context.h"
+#include "pool/recovery.pb.h"
 #include "pool/snapshots/snapshot_commands.h"
 #include "pool/snapshots/task_dispatcher.h"
 
@@ -32,6 +33,8 @@ class SnapshotManager {
   ResponseTask<proto::SetSnapshotHoldRequest> handle_request(proto::SetSnapshotHoldRequest request);
   ResponseTask<proto::PollTasksRequest> handle_request(proto::PollTasksRequest request);
   ResponseTask<proto::FinishTaskRequest> handle_request(proto::FinishTaskRequest request);
+  // Call before the shards of `recovery` continue without their lost members.
+  Task<Status> expire_damaged_snapshots(proto::PoolRecovery recovery);
 
  private:
   [[nodiscard]] bool is_any_locked(const VolumeIds& volume_ids) const;

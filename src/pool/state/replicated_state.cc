@@ -217,9 +217,7 @@ void ReplicatedState::index_volume(const proto::VolumeLayout& volume, int sign) 
   catalog_bytes_ += sign * (kCatalogEntryBytes + volume.ByteSizeLong());
   std::vector<uint64_t> volume_bytes(allocated_bytes_.size());
   add_allocated_bytes(volume, volume_bytes);
-  const bool is_preserved = std::ranges::any_of(volume.snapshots(), [](const proto::VolumeSnapshot& snapshot) {
-    return snapshot.state() != proto::VolumeSnapshot::EXPIRED;
-  });
+  const bool is_preserved = replication::has_unexpired_snapshot(volume);
   for (size_t index = 0; index < volume_bytes.size(); ++index) {
     if (is_preserved) preserved_volume_bytes_[index] += sign * volume_bytes[index];
     allocated_bytes_[index] += sign * volume_bytes[index];

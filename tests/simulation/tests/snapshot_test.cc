@@ -281,6 +281,80 @@ TEST_F(Snapshots, AreCreatedTogetherAndDeletedInAnyOrder) {
   EXPECT_THAT(list_snapshots("b"), IsEmpty());
 }
 
+TEST_F(Snapshots, ThatAreHeldBlockEveryDeletion) {
+  proto::SetSnapshotHoldRequest hold;
+  hold.set_pool_id(to_number(pool_id));
+  hold.set_volume_name("a");
+  hold.set_is_held(true);
+  EXPECT_THAT(cluster.run_task(call_manager(hold)), has_error(StatusCode::kNotFound, "db/a has no snapshot_id=0"));
+  hold.set_snapshot_id(create_snapshots({"a@1"}).value().snapshot_id());
+  ASSERT_OK(cluster.run_task(call_manager(hold)));
+  const auto is_refused = has_error(StatusCode::kFailedPrecondition, "snapshot db/a@1 is held");
+  EXPECT_THAT(delete_snapshot("a", "1"), is_refused);
+  EXPECT_THAT(cluster.run_task(admin.delete_volume("db", "a", /*is_forced=*/true)), is_refused);
+  EXPECT_THAT(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)), is_refused);
+  EXPECT_THAT(list_snapshots("a"), ElementsAre("1"));
+  hold.set_is_held(false);
+  ASSERT_OK(cluster.run_task(call_manager(hold)));
+  EXPECT_OK(delete_snapshot("a", "1"));
+}
+
+TEST_F(Snapshots, HaveAnAllowanceFromBeforeTheCutUntilTheirDeletion) {
+  const auto sum_allowances = [&] {
+    uint64_t byte_count = 0;
+    for (SimulatedServer& server : cluster.get_servers()) {
+      for (const auto& [grant_id, grant] : server.get_instance()->get_ledger().get_grants())
+        byte_count += grant.is_standby() ? 0 : grant.snapshot_bytes();
+    }
+    return byte_count;
+  };
+  const uint64_t granted_bytes = cluster.get_pool_status(pool_id).granted_bytes();
+  start_creation({"a@1"});
+  EXPECT_EQ(sum_allowances(), 3 * kVolumeBytes);
+  ASSERT_OK(finish_creation());
+  cluster.advance_time(1s);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).snapshot_granted_bytes(), kVolumeBytes);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).granted_bytes(), granted_bytes + 3 * kVolumeBytes);
+  // The allowance takes nothing from the volumes, and survives a change of the target and of the manager.
+  ASSERT_OK(cluster.run_task(admin.create_volume("db", "rest", 256 * kMiB - 2 * kVolumeBytes)));
+  ASSERT_OK(set_target(cluster, {.capacity_bytes = 256 * kMiB, .iops = 2000}));
+  reboot_server(*cluster.find_manager(pool_id));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
+  EXPECT_EQ(sum_allowances(), 3 * kVolumeBytes);
+  ASSERT_OK(delete_snapshot("a", "1"));
+  EXPECT_TRUE(cluster.wait_until([&] { return sum_allowances() == 0; }, 5s));
+}
+
+TEST(SnapshotsOnSoldOutServers, AreRefusedAndChangeNothing) {
+  SnapshotCluster test({.rack_count = 3, .servers_per_rack = 1}, {.capacity_bytes = 180 * kMiB, .volume_bytes = 0},
+                       90 * kMiB);
+  EXPECT_THAT(test.create_snapshots({"a@1", "b@1"}),
+              has_error(StatusCode::kResourceExhausted, "no snapshot was taken"));
+  EXPECT_THAT(test.list_snapshots("a"), IsEmpty());
+  EXPECT_THAT(test.list_cuts(), IsEmpty());
+  ASSERT_TRUE(wait_for_state(test.cluster, test.pool_id, proto::POOL_STATE_HEALTHY, "", 5s));
+  test.cluster.advance_time(5s);
+  EXPECT_EQ(test.cluster.get_pool_status(test.pool_id).granted_bytes(), 3 * 180 * kMiB);
+
+  for (const char* rack : {"rack-0", "rack-1", "rack-2"}) test.cluster.add_server(rack);
+  test.cluster.advance_time(10s);
+  EXPECT_OK(test.create_snapshots({"a@1", "b@1"}));
+}
+
+TEST(SnapshotsInAShardThatLosesWrites, Expire) {
+  SnapshotCluster test({.rack_count = 3, .servers_per_rack = 2}, {.copy_count = 1, .volume_bytes = 0});
+  ASSERT_OK(test.create_snapshots({"a@1"}));
+  const proto::PoolLayout layout = test.cluster.get_pool_layout(test.pool_id);
+  const uint32_t shard_index = replication::list_volume_shards(test.get_volume("a")).front();
+  SimulatedServer& server =
+      test.cluster.get_server(layout.shards(static_cast<int>(shard_index)).replicas(0).server().name());
+  test.cluster.retire_server(server);
+  test.cluster.advance_time(10s);
+  ASSERT_OK(remove_and_recover(test.cluster, {server.get_name()}));
+  EXPECT_EQ(test.get_volume("a").snapshots(0).state(), VolumeSnapshot::EXPIRED);
+  EXPECT_OK(test.create_snapshots({"a@2"}));
+}
+
 TEST_F(Snapshots, DoNotDisturbATenant) {
   const PoolId loaded_id = cluster.create_loaded_pool({.name = "other"});
   pool_id = loaded_id;

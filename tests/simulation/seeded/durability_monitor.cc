@@ -102,6 +102,7 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
     return store_.list_reversible_writes(object_id);
   }
+  void expedite_writes() override { store_.expedite_writes(); }
   bool release_versions(ObjectId object_id, VersionRange versions) override {
     return store_.release_versions(object_id, versions);
   }

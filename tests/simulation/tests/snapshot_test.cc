@@ -34,6 +34,12 @@ struct FakeShards {
   std::function<bool(const Run&)> is_paused = [](const Run&) { return false; };
 };
 
+std::vector<VolumeSnapshot> list_unexpired_snapshots(const proto::VolumeLayout& volume) {
+  std::vector snapshots(volume.snapshots().begin(), volume.snapshots().end());
+  std::erase_if(snapshots, [](const VolumeSnapshot& snapshot) { return snapshot.state() == VolumeSnapshot::EXPIRED; });
+  return snapshots;
+}
+
 class FakeRunner final : public pool::TaskRunner {
  public:
   FakeRunner(Runtime& runtime, FakeShards& shards, std::string name)
@@ -59,7 +65,7 @@ class FakeRunner final : public pool::TaskRunner {
   static Status apply_task(const SnapshotTask& task, const proto::VolumeLayout& volume, Version version,
                            ControlBlock& block) {
     ControlBlock::SnapshotIds snapshot_ids;
-    for (const VolumeSnapshot& snapshot : volume.snapshots()) snapshot_ids.insert(snapshot.snapshot_id());
+    for (const VolumeSnapshot& snapshot : list_unexpired_snapshots(volume)) snapshot_ids.insert(snapshot.snapshot_id());
     if (task.kind() == SnapshotTask::CUT)
       return block.add_cut(task.revision(), version, volume.slot_blocks(), snapshot_ids);
     block.apply_catalog(task.revision(), snapshot_ids);
@@ -194,8 +200,8 @@ class SnapshotCluster {
                  snapshot.state() == VolumeSnapshot::READY &&
                  versions.try_emplace(cut.snapshot_id, cut.version).first->second == cut.version;
         };
-        if (!std::ranges::equal(shards.blocks[{volume.volume_id(), shard_index}].get_cuts(), volume.snapshots(),
-                                is_match))
+        if (!std::ranges::equal(shards.blocks[{volume.volume_id(), shard_index}].get_cuts(),
+                                list_unexpired_snapshots(volume), is_match))
           return false;
       }
     }
@@ -589,7 +595,7 @@ TEST_F(Snapshots, AreRebuiltFromTheMembersAfterTheLossOfEveryVoter) {
   pause_runners(false);
   shards.is_paused = [](const FakeShards::Run& run) { return run.task.volumes(0).name() == "b"; };
   ASSERT_OK(create_snapshots({"a@2"}));
-  const std::string snapshot = get_volume("a").snapshots(1).SerializeAsString();
+  VolumeSnapshot expected = get_volume("a").snapshots(1);
   const std::vector<SimulatedServer*> voters = list_voters(cluster, pool_id);
   std::vector<std::string> lost_names;
   for (SimulatedServer& server : cluster.get_servers()) {
@@ -604,9 +610,11 @@ TEST_F(Snapshots, AreRebuiltFromTheMembersAfterTheLossOfEveryVoter) {
   cluster.advance_time(10s);
   ASSERT_OK(remove_and_recover(cluster, lost_names));
   ASSERT_TRUE(wait_for_cleanup());
-  EXPECT_THAT(list_snapshots("a"), ElementsAre("1", "2"));
-  EXPECT_THAT(list_snapshots("b"), ElementsAre("1"));
-  EXPECT_EQ(get_volume("a").snapshots(1).SerializeAsString(), snapshot);
+  // The voters also had every copy of a shard.
+  expected.set_state(VolumeSnapshot::EXPIRED);
+  EXPECT_THAT(list_snapshots("a"), ElementsAre("1?", "2?"));
+  EXPECT_THAT(list_snapshots("b"), ElementsAre("1?"));
+  EXPECT_EQ(get_volume("a").snapshots(1).SerializeAsString(), expected.SerializeAsString());
 }
 
 TEST(SnapshotsThatARebuildLoses, AreCleanedAndTheirIdsAreNotReused) {

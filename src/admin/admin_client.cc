@@ -123,6 +123,7 @@ proto::PoolTarget make_target(const TargetChange& fields) {
   target.set_request_bytes(shaper::encode_request_bytes(fields.request_bytes()));
   target.set_max_iops(fields.max_iops());
   target.set_max_bandwidth(fields.max_bandwidth());
+  target.set_snapshot_limit_bytes(fields.snapshot_limit_bytes());
   return target;
 }
 

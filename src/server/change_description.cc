@@ -136,9 +136,10 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
       make_describers<proto::CreateSnapshotRequest, proto::DeleteSnapshotRequest, proto::SetSnapshotHoldRequest,
                       proto::CreateDirectoryRequest, proto::SetDrainRequest, proto::ForgetServersRequest,
                       proto::SetGatewayGenerationRequest, proto::CreatePoolRequest, proto::SetPoolTargetRequest,
-                      proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest, proto::SetVolumeRequest,
-                      proto::DeleteVolumeRequest, proto::IssueCredentialRequest, proto::RevokeCredentialRequest,
-                      proto::ConfirmDiskRequest, proto::RecoverPoolRequest, proto::SetMaintenanceRequest>();
+                      proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
+                      proto::SetVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
+                      proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::RecoverPoolRequest,
+                      proto::SetMaintenanceRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

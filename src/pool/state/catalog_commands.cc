@@ -237,7 +237,8 @@ Result<proto::PoolCommand> make_target_command(const ReplicatedState& state, con
           "the target is {}, {} IOPS, p99 {}, {} copies, {}% writes, requests of {}{}, {}",
           format_size(target.capacity_bytes()), format_count(target.iops()), format_duration(target.p99_us() * 1us),
           target.copies(), target.write_percent(), format_size(shaper::get_request_bytes(target.request_bytes())),
-          target.snapshot_limit_bytes() == 0 ? "" : ", snapshots up to " + format_size(target.snapshot_limit_bytes()), format_limits(target.max_iops(), target.max_bandwidth())));
+          target.snapshot_limit_bytes() == 0 ? "" : ", snapshots up to " + format_size(target.snapshot_limit_bytes()),
+          format_limits(target.max_iops(), target.max_bandwidth())));
   proto::PoolHeader& header = *command.mutable_header();
   *header.mutable_target() = target;
   header.set_target_change_count(header.target_change_count() + 1);

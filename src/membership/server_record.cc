@@ -92,7 +92,8 @@ RecordPointers select_newest_identities(RecordPointers records) {
                              return other->server().name() == server.name();
                            });
     const auto is_successor = [&](const auto* other) { return may_be_successor(other->server(), server); };
-    if (is_alive(*record) || std::ranges::none_of(namesakes, is_successor)) selected.push_back(record);
+    if (is_alive(*record) || (!record->is_removed() && std::ranges::none_of(namesakes, is_successor)))
+      selected.push_back(record);
   }
   return selected;
 }

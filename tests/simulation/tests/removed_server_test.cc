@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/server_ref.h"
+#include "membership/server_record.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -247,6 +248,27 @@ TEST(RemovedServer, CannotCancelItsDrain) {
   EXPECT_THAT(set_drain(cluster, server, false), has_error(absl::StatusCode::kFailedPrecondition, "is removed"));
   EXPECT_EQ(list_voters(cluster, pool_id).size(), 3);
   EXPECT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+}
+
+TEST(RemovedServer, IsNotListedAsDownAfterItsExit) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    LoadedCluster cluster({.seed = seed, .rack_count = 4, .servers_per_rack = 2});
+    cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+    SimulatedServer& server = cluster.get_servers().back();
+    bool has_finished = false;
+    server.get_tasks().spawn([&]() -> Task<> {
+      co_await server.get_instance()->wait_for_removal();
+      has_finished = true;
+    });
+    remove_servers(cluster, {&server});
+    ASSERT_TRUE(cluster.wait_until([&] { return has_finished; }, 1min, 1ms));
+    server.crash();
+    cluster.refresh_join_addresses();
+    const auto list_servers = [&] { return cluster.run_task(cluster.get_admin().list_servers()).value(); };
+    const auto is_any_down = [&] { return !std::ranges::all_of(list_servers(), membership::is_alive); };
+    EXPECT_FALSE(cluster.wait_until(is_any_down, 20s, 500ms)) << "seed=" << seed;
+    EXPECT_EQ(list_servers().size(), 7) << "seed=" << seed;
+  }
 }
 
 TEST(StalledStandby, IsNotRemovedBeforeItsManagerHasSynchronizedTheShard) {

@@ -143,8 +143,14 @@ class Planner {
     if (group.replicas.empty()) return count_lost(group.published_voters) > 0;
     const proto::GroupReplicaState& newest = group.replicas.front().second;
     if (newest.is_leader()) return false;
-    // A rebooted voter needs the reports of further voters than an election does.
+    // A voter that has rebooted or has no replica needs the reports of further voters than an election does.
+    const auto lacks_replica = [&](const proto::ServerRef& voter) {
+      const auto is_of_voter = [&](const auto& entry) { return entry.first.server_id() == voter.server_id(); };
+      return cluster_.answered_servers.contains(get_server_id(voter)) &&
+             std::ranges::none_of(group.replicas, is_of_voter);
+    };
     const bool is_recovering =
+        std::ranges::any_of(list_config_voters(group), lacks_replica) ||
         std::ranges::any_of(group.replicas, [](const auto& entry) { return entry.second.is_recovering(); });
     return !consensus::includes_majority(newest.config(), [&](ServerId server_id) { return !is_lost(server_id); }) ||
            (is_recovering && count_lost(list_config_voters(group)) > 0) || has_lost_published_majority(group);

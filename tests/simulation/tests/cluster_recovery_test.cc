@@ -18,6 +18,26 @@ void destroy_and_remove(LoadedCluster& cluster, const Names& names) {
   ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers(names)));
 }
 
+// The three remaining voters are a majority, but one has no log, and cannot recover without the lost ones.
+TEST(VoterWithoutAReplica, LetsTheRecoveryRebuildItsGroup) {
+  LoadedCluster cluster({.rack_count = 5, .servers_per_rack = 1});
+  cluster.advance_time(20s);
+  SimulatedServer& outdated = cluster.get_server("server-2");
+  const DiskImage image = outdated.get_device().get_image();
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 5});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  cluster.advance_time(20s);
+  outdated.crash(CrashKind::kPowerLoss);
+  outdated.get_device().restore_image(image);
+  destroy_and_remove(cluster, {"server-3", "server-4"});
+  outdated.start();
+  cluster.advance_time(1min);
+  ASSERT_EQ(cluster.find_manager(pool_id), nullptr);
+  ASSERT_OK(cluster.recover());
+  EXPECT_NE(cluster.find_manager(pool_id), nullptr);
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
+}
+
 // Two pools and the directory have lost two of their three racks.
 class TwoLostRacks : public testing::Test {
  protected:

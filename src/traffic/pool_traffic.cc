@@ -5,10 +5,10 @@
 namespace fedpool::traffic {
 
 PoolTraffic::PoolTraffic(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, const BudgetRegistry& budgets,
-                         PoolId pool_id, TrafficReporter::Sender send_report)
+                         GatewayStages stages, PoolId pool_id, TrafficReporter::Sender send_report)
     : budget_(runtime, budgets.acquire_value(pool_id)),
       send_report_(std::move(send_report)),
-      tracker_(runtime, round_trip, std::bind_front(&PoolTraffic::exchange_report, this)) {}
+      tracker_(runtime, round_trip, std::move(stages), std::bind_front(&PoolTraffic::exchange_report, this)) {}
 
 void PoolTraffic::apply_layout(const proto::PoolLayout& layout) {
   budget_.set_target(layout.target());

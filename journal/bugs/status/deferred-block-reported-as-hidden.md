@@ -7,4 +7,4 @@ of an incomplete rewrite, again, and then succeeds.
 
 **Fix.** The check omits those two kinds.
 
-**Test.** None but the seeded simulation, whose seeds change with the code.
+**Test.** `DeferredWrite.IsNotReportedAsHidden` covers the first kind, and only the seeded simulation the second.

@@ -105,6 +105,13 @@ TEST_P(DeferredWrite, IsReadableWithoutTheAbsentHolderOnceItFits) {
   EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
 }
 
+TEST_P(DeferredWrite, IsNotReportedAsHidden) {
+  defer_write_of_absent_majority(GetParam());
+  simulation.advance_time(10s);
+  EXPECT_FALSE(servers[1].get_status().hidden_range);
+  EXPECT_EQ(read_block(add_gateway(), kDeferredBlock), 2);
+}
+
 TEST_P(DeferredWrite, IsNotLostInRestartsAndASynchronization) {
   defer_write_of_absent_majority(GetParam());
   servers[0].process.resume();

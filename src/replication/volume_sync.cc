@@ -110,7 +110,8 @@ Task<Result<bool>> VolumeSync::try_sync_whole_range(BlockRange blocks) {
       if (!stored.blocks.overlaps(blocks) || !is_void(stored)) continue;
       const Result<ExtentList> visible = co_await member_.read_extents(volume_id_, stored.blocks.intersect(blocks));
       if (!visible.ok()) co_return visible.status();
-      if (visible->size() == kMaxListedExtents || std::ranges::any_of(*visible, is_void)) co_return false;
+      if (visible->size() == kMaxListedExtents) co_return false;
+      if (std::ranges::any_of(*visible, is_void)) co_return co_await try_resolve_whole_range(blocks);
     }
   }
   for (int attempt = 0; attempt < 2; ++attempt) {
@@ -119,7 +120,9 @@ Task<Result<bool>> VolumeSync::try_sync_whole_range(BlockRange blocks) {
     const Result<MergedExtents> newer = co_await select_newer_extents(blocks, *comparison);
     if (!newer.ok()) co_return newer.status();
     // Only the extents of every source show whether a void version is needed.
-    if (std::ranges::any_of(*newer, [&](const Extent& extent) { return commit_state_.is_void(extent.version); })) break;
+    if (std::ranges::any_of(*newer, [&](const Extent& extent) { return commit_state_.is_void(extent.version); })) {
+      co_return co_await try_resolve_whole_range(blocks);
+    }
     FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_extents(*newer));
     // A source that is not needed may be a replica that differs only because it is catching up itself.
     const MemberSet merged = comparison->equal | comparison->listed;
@@ -127,6 +130,16 @@ Task<Result<bool>> VolumeSync::try_sync_whole_range(BlockRange blocks) {
     if (newer->empty()) break;
   }
   co_return false;
+}
+
+// A long void extent would otherwise take a request and an index row for each region.
+Task<Result<bool>> VolumeSync::try_resolve_whole_range(BlockRange blocks) {
+  if (FEDPOOL_PLANTED_BUG("divide_long_void_extent")) co_return false;
+  Result<MergedExtents> missing = co_await resolve_missing_extents(blocks, sources_.members);
+  if (absl::IsOutOfRange(missing.status())) co_return false;
+  if (!missing.ok()) co_return missing.status();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_extents(*std::move(missing)));
+  co_return true;
 }
 
 Task<Result<VolumeSync::Comparison>> VolumeSync::compare_range(BlockRange blocks, MemberSet members) {
@@ -170,11 +183,13 @@ Task<Result<MergedExtents>> VolumeSync::select_newer_extents(BlockRange blocks, 
   co_return newer;
 }
 
-// Requires a range of at most kRegionBlocks.
+// Fails with kOutOfRange if the range exceeds kRegionBlocks, and a member has not listed all its extents.
 Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange blocks, MemberSet members) {
   const std::vector<VersionRange> sent_seals = commit_state_.get_seals();
   const Result<Comparison> comparison = co_await compare_range(blocks, members);
   if (!comparison.ok()) co_return comparison.status();
+  const bool is_long = blocks.size() > kRegionBlocks;
+  if (is_long && (comparison->equal | comparison->listed) != members) co_return absl::OutOfRangeError("");
   MergedExtents missing;
   if (std::ranges::all_of(comparison->extents, &ExtentList::empty) && !may_release_previous_contents())
     co_return missing;
@@ -182,6 +197,7 @@ Task<Result<MergedExtents>> VolumeSync::resolve_missing_extents(BlockRange block
   // Read last, so that it includes the tenant writes that the sources had already stored.
   const Result<ExtentList> local_extents = co_await member_.read_extents(volume_id_, blocks, {}, view_.first_skipped);
   if (!local_extents.ok()) co_return local_extents.status();
+  if (is_long && local_extents->size() == kMaxListedExtents) co_return absl::OutOfRangeError("");
   const VersionReports reports = comparison->make_reports(sources_.own_index, *local_extents);
   // A restarted replica must not wait, because its other blocks would be unreadable too.
   const bool can_wait =

@@ -32,6 +32,7 @@ class VolumeSync {
   [[nodiscard]] bool may_release_previous_contents() const;
   Task<Status> sync_below_write(VersionedRange write);
   Task<Result<bool>> try_sync_whole_range(BlockRange blocks);
+  Task<Result<bool>> try_resolve_whole_range(BlockRange blocks);
   Task<Result<Comparison>> compare_range(BlockRange blocks, MemberSet members);
   Task<Result<MergedExtents>> select_newer_extents(BlockRange blocks, const Comparison& comparison);
   Task<Result<MergedExtents>> resolve_missing_extents(BlockRange blocks, MemberSet members);

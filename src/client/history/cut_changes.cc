@@ -86,16 +86,25 @@ Task<Status> PendingCut::commit_cut(const SnapshotCatalog& catalog) {
   co_return co_await history_.write_control(std::move(control));
 }
 
-// An unlisted slot has entries only if the control block was lost. A write also wakes the uninformed members.
+// An unlisted slot has entries only if the control block was lost.
 Task<Status> PendingCut::prepare_slot(BlockRange slot) {
-  if (FEDPOOL_PLANTED_BUG("snapshot.reuse_uncleared_slot")) co_return absl::OkStatus();
-  const Result<Locations> entries = co_await history_.get_writer().list_entries(slot, 0);
-  const bool is_empty = entries.ok() && entries->size() == 1 && find_hole_span(*entries) == slot;
-  if (is_empty && history_.get_ownership().get_uninformed_members().none()) co_return absl::OkStatus();
-  co_return co_await history_.get_writer().write_blocks(slot, EntryKind::kHole);
+  SlotWriter& writer = history_.get_writer();
+  for (BlockRange rest = slot; !rest.empty() && !FEDPOOL_PLANTED_BUG("snapshot.reuse_uncleared_slot");) {
+    const Result<Locations> entries = co_await writer.list_entries(rest, 0);
+    if (entries.ok() && entries->size() == 1 && entries->front().kind == EntryKind::kHole) {
+      rest.begin = entries->front().blocks.end;
+      continue;
+    }
+    const Result<uint64_t> end = co_await writer.clear_prefix(rest);
+    if (!end.ok()) co_return end.status();
+    rest.begin = *end;
+  }
+  // A member is informed once it has answered a request.
+  if (history_.get_ownership().get_uninformed_members().none()) co_return absl::OkStatus();
+  co_return co_await writer.write_blocks({slot.begin, slot.begin + 1}, EntryKind::kHole);
 }
 
-Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& catalog, MergePosition& position) {
+Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& catalog, CleanupPosition& position) {
   History::Turn turn(history, /*is_exclusive=*/true);
   FEDPOOL_CO_RETURN_IF_ERROR(co_await turn.wait());
   ControlBlock control = history.get_control();
@@ -104,14 +113,17 @@ Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& cat
     const auto deleted = std::ranges::find_if(cuts, [](const Cut& cut) { return cut.state != CutState::kVisible; });
     if (deleted == cuts.end()) co_return true;
     if (position.snapshot_id != deleted->snapshot_id) position = {deleted->snapshot_id};
-    if (deleted->state == CutState::kHidden && position.block < control.get_slot_blocks()) {
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await merge_batch(history, *std::prev(deleted), *deleted, position.block));
+    if (deleted->state == CutState::kHidden && position.merged_end < control.get_slot_blocks()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await merge_batch(history, *std::prev(deleted), *deleted, position.merged_end));
       co_return false;
     }
-    // For a merged slot, this joins the holes into one extent.
-    if (!FEDPOOL_PLANTED_BUG("snapshot.reuse_uncleared_slot")) {
-      FEDPOOL_CO_RETURN_IF_ERROR(
-          co_await history.get_writer().write_blocks(get_slot(control, *deleted), EntryKind::kHole));
+    const BlockRange slot = get_slot(control, *deleted);
+    if (position.cleared_end < slot.end) {
+      const Result<uint64_t> end =
+          co_await history.get_writer().clear_prefix({std::max(slot.begin, position.cleared_end), slot.end});
+      if (!end.ok()) co_return end.status();
+      position.cleared_end = *end;
+      co_return false;
     }
     control.remove_cut(deleted->snapshot_id);
   }

@@ -30,13 +30,14 @@ class PendingCut {
   Version version_;
 };
 
-// How far the entries of a hidden slot are merged. It stays valid in later epochs.
-struct MergePosition {
+// How far the slot of a deleted snapshot is freed. It stays valid in later epochs.
+struct CleanupPosition {
   uint64_t snapshot_id = 0;
-  uint64_t block = 0;
+  uint64_t merged_end = 0;   // A live index.
+  uint64_t cleared_end = 0;  // An address.
 };
 
 // Does a short part of applying `catalog` and freeing the slots of deleted snapshots. Returns whether that is complete.
-Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& catalog, MergePosition& position);
+Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& catalog, CleanupPosition& position);
 
 }  // namespace fedpool::client

@@ -78,6 +78,21 @@ bool History::is_busy() const {
   return !queue_.empty() && !ownership_->has_ended() && ownership_->get_route().is_write_quorum_reachable();
 }
 
+bool History::lacks_space() const {
+  const MemberSet members = ownership_->get_members_without_snapshot_space();
+  return members.any() && !control_.list_write_cuts().empty() && !ownership_->has_ended() &&
+         (members & ~ownership_->get_route().find_unreachable(kUnreachableSilence)).any();
+}
+
+Task<> History::poll_space() {
+  const TimePoint deadline = ownership_->get_runtime().get_time() + kSpacePollInterval;
+  Ownership::Wakeup wakeup(*ownership_);
+  MemberRequests probes(*ownership_, replication::FrameType::kProbe, kControlBlock, {deadline}, wakeup);
+  for (const size_t index : MemberIndices(ownership_->get_members_without_snapshot_space())) probes.send_request(index);
+  while (lacks_space() && co_await wakeup.wait_until(deadline)) {
+  }
+}
+
 void History::start_draining() {
   is_draining_ = true;
   ownership_->expedite_writes();

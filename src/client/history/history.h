@@ -8,6 +8,8 @@
 
 namespace fedpool::client {
 
+inline constexpr Duration kSpacePollInterval = 50ms;
+
 // Preserves what the writes of one epoch replace, and orders that with the changes of the control block. It is the
 // only writer of the slots and the control block. See docs/internals/snapshots.md.
 // Invariant: the watermark passes no live write above the newest visible cut until each of its blocks has a committed
@@ -57,6 +59,10 @@ class History {
   [[nodiscard]] bool is_active() const { return !queue_.empty() || !control_.list_write_cuts().empty(); }
   // Whether the queue is not empty, and can make progress.
   [[nodiscard]] bool is_busy() const;
+  // Whether a further write could exceed the allowance of a replica.
+  [[nodiscard]] bool lacks_space() const;
+  // Asks those replicas again, and returns within kSpacePollInterval.
+  Task<> poll_space();
   // The next epoch waits for the queue from now on.
   void start_draining();
   // Call once the write is committed. `prior_extents` are the versions that it has replaced, if they are known.

@@ -1,5 +1,7 @@
 #include "client/history/slot_writer.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "client/history/history_write.h"
@@ -65,6 +67,25 @@ Task<Status> SlotWriter::copy_locations(const Locations& sources, Target target)
       return run.offset == target.offset ? copy_data(run, target) : link_run(runs[index], target);
     return write_blocks({run.blocks.begin + target.offset, run.blocks.end + target.offset}, run.kind);
   });
+}
+
+Task<Result<uint64_t>> SlotWriter::clear_prefix(BlockRange addresses) {
+  if (FEDPOOL_PLANTED_BUG("snapshot.reuse_uncleared_slot")) co_return addresses.end;
+  Result<BlockContents> contents = co_await read_blocks_(addresses, QuorumRead::Mode::kAnyVersions, kMaxVersion);
+  if (!contents.ok()) co_return contents.status();
+  const uint64_t end = contents->get_blocks().end;
+  ExtentList& extents = contents->extents;
+  extents.erase(std::ranges::remove(extents, Version{}, &Extent::version).begin(), extents.end());
+  // The write also joins the holes of earlier ones, each of which takes an index row.
+  if (extents.size() > 1 || (extents.size() == 1 && !is_settled_hole(extents.front()))) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_blocks(contents->get_blocks(), EntryKind::kHole));
+  }
+  co_return end;
+}
+
+bool SlotWriter::is_settled_hole(const Extent& extent) const {
+  return replication::get_entry_kind(extent) == EntryKind::kHole &&
+         !ownership_.get_state().commit_state.find_unreadable_blocks(extent);
 }
 
 Task<Status> SlotWriter::rewrite_blocks(BlockRange addresses) {

@@ -30,6 +30,8 @@ class SlotWriter {
   // Writes the contents of `sources`, holes included, by reference where it can.
   // A block without an intact copy becomes an unreadable entry.
   Task<Status> copy_locations(const Locations& sources, Target target);
+  // Turns a nonempty prefix of `addresses` into holes, with at most one write, and returns its end.
+  Task<Result<uint64_t>> clear_prefix(BlockRange addresses);
   // Stores the present contents of `addresses` again, outside the live range.
   Task<Status> rewrite_blocks(BlockRange addresses);
 
@@ -38,6 +40,7 @@ class SlotWriter {
   Task<Status> copy_data(Location source, Target target);
   Task<Status> write_contents(const BlockContents& contents, uint64_t source_offset, Target target);
   Task<Status> wait_for_write_quorum();
+  [[nodiscard]] bool is_settled_hole(const Extent& extent) const;
   [[nodiscard]] bool is_urgent() const { return is_urgent_() || ownership_.is_tail_congested(); }
 
   Ownership& ownership_;

@@ -121,6 +121,9 @@ class Ownership : private RouteListener {
   void record_full_member() { has_full_member_ = true; }
   [[nodiscard]] bool has_full_member() const { return has_full_member_; }
 
+  // The members whose latest reply has ReplyHeader::lacks_snapshot_space.
+  MemberSet& get_members_without_snapshot_space() { return members_without_snapshot_space_; }
+
   // Whether a rewrite has waited in vain for its write quorum. The later ones then do not wait.
   [[nodiscard]] bool has_delayed_rewrite() const { return has_delayed_rewrite_; }
   void record_delayed_rewrite() { has_delayed_rewrite_ = true; }
@@ -188,6 +191,7 @@ class Ownership : private RouteListener {
   MemberSet stalled_members_;
   MemberSet uninformed_members_ = route_->get_all();
   MemberSet deleting_members_;
+  MemberSet members_without_snapshot_space_;
   bool has_ended_ = false;
   bool is_settled_ = false;
   bool is_tail_held_ = false;

@@ -103,6 +103,7 @@ void MemberRequests::handle_reply(size_t member_index, replication::Reply& reply
   if (member_index >= pending_.size() || !pending_[member_index]) return;
   ownership_.set_current(member_index, reply.header.is_current != 0);
   ownership_.set_stalled(member_index, false);
+  ownership_.get_members_without_snapshot_space()[member_index] = reply.header.lacks_snapshot_space != 0;
   if (observer_ != nullptr) observer_->observe_reply(header_.type, member_index, reply);
   const ReplyStatus status = reply.header.status;
   if (status != ReplyStatus::kOk && status != ReplyStatus::kFailed) --unrefused_count_;

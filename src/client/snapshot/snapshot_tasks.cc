@@ -13,10 +13,10 @@ namespace {
 
 constexpr Duration kCutTimeout = 8s;
 constexpr size_t kMaxConcurrentCleanups = 16;
-// A merge pauses for this many times as long as it works, which leaves the devices to the tenants, and lets reads of
+// A cleanup pauses for this many times as long as it works, which leaves the devices to the tenants, and lets reads of
 // snapshots finish between two changes of the control block.
-constexpr int kMergePauseFactor = 3;
-constexpr Duration kMaxMergePause = 1s;
+constexpr int kPauseFactor = 3;
+constexpr Duration kMaxPause = 1s;
 constexpr Duration kCleanupRetryDelay = 20ms;
 
 // One volume within one shard.
@@ -85,7 +85,7 @@ class CutTask {
   Status status_;
 };
 
-Task<Result<bool>> run_admitted_step(ShardSession& session, const TaskPart& part, MergePosition& position,
+Task<Result<bool>> run_admitted_step(ShardSession& session, const TaskPart& part, CleanupPosition& position,
                                      TimePoint deadline) {
   const Result<EpochController::Admission> admission = co_await session.admit_history_change(deadline);
   if (!admission.ok()) co_return admission.status();
@@ -95,21 +95,19 @@ Task<Result<bool>> run_admitted_step(ShardSession& session, const TaskPart& part
 Task<Status> clean_part(Runtime& runtime, const TaskPart& part) {
   const Result<ShardSession*> session = co_await part.volume.open_session(part.shard_index);
   if (!session.ok()) co_return session.status();
-  MergePosition position;
+  CleanupPosition position;
   for (TimePoint deadline = part.volume.get_request_deadline();;) {
     const TimePoint start_time = runtime.get_time();
-    const uint64_t start_block = position.block;
     // A step that waits for a write quorum would delay each handover.
     const Result<bool> is_complete = (co_await run_with_timeout(runtime, deadline - start_time,
                                                                 run_admitted_step(**session, part, position, deadline)))
                                          .value_or(absl::DeadlineExceededError("a step of the cleanup has timed out"));
     const bool may_succeed_later = absl::IsCancelled(is_complete.status()) || absl::IsUnavailable(is_complete.status());
     if (is_complete.ok() ? *is_complete : !may_succeed_later) co_return is_complete.status();
+    if (!is_complete.ok() && runtime.get_time() >= deadline) co_return is_complete.status();
     if (is_complete.ok()) deadline = part.volume.get_request_deadline();
-    if (!is_complete.ok()) co_await sleep_for(runtime, kCleanupRetryDelay);
-    if (position.block > start_block) {
-      co_await sleep_for(runtime, std::min(kMaxMergePause, kMergePauseFactor * (runtime.get_time() - start_time)));
-    }
+    const Duration pause = std::min(kMaxPause, kPauseFactor * (runtime.get_time() - start_time));
+    co_await sleep_for(runtime, is_complete.ok() ? pause : kCleanupRetryDelay);
   }
 }
 

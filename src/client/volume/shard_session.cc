@@ -182,6 +182,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!is_write_quorum_reachable()) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await measure_failover(options, wait_for_write_quorum(options.deadline)));
     }
+    if (!write.data.empty() && lacks_snapshot_space()) {
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_snapshot_space(options.deadline));
+    }
     if (!throttle_.has_capacity()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_throttle(options.deadline));
     std::optional running_write = throttle_.start_write();
     options.deadline = throttle_.extend_deadline(options.deadline);
@@ -348,6 +351,31 @@ Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
   if (co_await throttle_.wait_for_capacity(has_timed_out)) co_return absl::OkStatus();
   progress_.timeout_time = runtime.get_time();
   co_return make_write_quorum_error(*locator_.get_route());
+}
+
+bool ShardSession::lacks_snapshot_space() const {
+  const History* history = epochs_.find_active_history();
+  return history != nullptr && history->lacks_space();
+}
+
+Task<Status> ShardSession::wait_for_snapshot_space(TimePoint deadline) {
+  FEDPOOL_COVER("snapshot.allowance_exhausted");
+  const Runtime& runtime = locator_.get_pool().gateway.runtime;
+  const Mutex::Guard lock = co_await snapshot_space_queue_.lock();
+  while (true) {
+    // A new epoch knows of the shortage once its history has read the control block.
+    const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline, /*is_write=*/true);
+    if (!admission.ok()) co_return admission.status();
+    History& history = open_history();
+    const Status status = co_await History::Turn(history, /*is_exclusive=*/false).wait(deadline + kSpacePollInterval);
+    if (absl::IsCancelled(status)) continue;
+    if (!history.lacks_space()) co_return absl::OkStatus();
+    if (runtime.get_time() >= deadline) {
+      co_return absl::ResourceExhaustedError(fmt::format("the snapshots of shard {} have no free space",
+                                                         locator_.get_route()->get_config().shard_index()));
+    }
+    co_await history.poll_space();
+  }
 }
 
 Task<Status> ShardSession::wait_for_tail_capacity(Ownership& ownership, RequestOptions& options) {

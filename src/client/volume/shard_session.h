@@ -98,6 +98,9 @@ class ShardSession {
   Task<Status> wait_for_write_quorum(TimePoint deadline);
   [[nodiscard]] ScopedIncrement count_sent_write();
   Task<Status> wait_for_throttle(TimePoint deadline);
+  [[nodiscard]] bool lacks_snapshot_space() const;
+  // Returns, in FIFO order, once the allowances have grown or a snapshot is gone. Fails with kResourceExhausted.
+  Task<Status> wait_for_snapshot_space(TimePoint deadline);
   // Returns, in FIFO order, once the epoch has tail capacity or has ended.
   Task<Status> wait_for_tail_capacity(Ownership& ownership, RequestOptions& options);
 
@@ -113,6 +116,7 @@ class ShardSession {
   WriteProgress& progress_ = locator_.get_write_progress();
   Mutex write_quorum_queue_{locator_.get_pool().gateway.runtime};
   size_t queued_write_count_ = 0;
+  Mutex snapshot_space_queue_{locator_.get_pool().gateway.runtime};
   Mutex tail_queue_{locator_.get_pool().gateway.runtime};
   size_t tail_waiter_count_ = 0;
   WriteThrottle throttle_{locator_.get_pool().gateway.runtime};

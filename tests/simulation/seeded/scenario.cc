@@ -142,9 +142,12 @@ void plan_snapshots(Scenario& scenario, Random& random) {
       draw_value(random, {kNone,           kNone,         kNone,          kNone,        kFailedWrites,   kFailedWrites,
                           kFailedWrites,   kFailedWrites, kSlowTakeovers, kTwoCopies,   kDamagedBlocks,  kRemovals,
                           kLostRacks,      kLostRacks,    kAbsentRacks,   kOldDisks,    kSilenceInMoves, kContention,
-                          kSingleFailures, kConnections,  kLostVoters,    kSlowRepairs, kSmallGroups,    kIdentities});
+                          kSingleFailures, kConnections,  kLostVoters,    kSlowRepairs, kSmallGroups,    kFullDisks,
+                          kLostBlocks,     kIdentities});
   apply_focus(scenario, focus, random);
   scenario.has_snapshots = true;
+  scenario.loses_block = false;  // A snapshot would lose that block too.
+  if (scenario.prefill_request_blocks == 0 && random.draw_bool(0.3)) scenario.prefill_request_blocks = 4;
   scenario.pools[0].capacity_bytes += kSecondVolumeBytes;
 }
 

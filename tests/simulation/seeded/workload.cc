@@ -144,6 +144,10 @@ TenantRequest Workload::draw_request(bool is_write) {
     blocks.end = std::min(volume_.get_block_count(), blocks.end + random_.draw_below(300));
   }
 
+  if (context_.scenario.has_snapshots && type == Type::kWriteZeroes && random_.draw_bool(0.05)) {
+    blocks = {random_.draw_below(blocks.begin + 1), volume_.get_block_count()};
+  }
+
   TenantRequest request = TenantRequest::cover_blocks(type, blocks);
   if (random_.draw_bool(partial_probability_)) {
     const uint64_t head_count = random_.draw_below(kSectorsPerBlock);

@@ -112,6 +112,7 @@ bool has_versions(const ExtentList& extents, std::span<const Location> locations
 }
 
 uint64_t find_batch_end(const Locations& locations, uint64_t max_data_blocks, size_t max_entry_count) {
+  if (FEDPOOL_TEST_SWITCH("small_history_batches")) max_data_blocks = max_entry_count = 3;
   for (const Location& location : locations) {
     if (is_hole(location)) continue;
     if (location.kind == EntryKind::kData) {

@@ -76,9 +76,10 @@ Task<Result<uint64_t>> SlotWriter::clear_prefix(BlockRange addresses) {
   const uint64_t end = contents->get_blocks().end;
   ExtentList& extents = contents->extents;
   extents.erase(std::ranges::remove(extents, Version{}, &Extent::version).begin(), extents.end());
-  // The write also joins the holes of earlier ones, each of which takes an index row.
+  // The write spans only the stored extents. It also joins earlier holes, each of which takes an index row.
   if (extents.size() > 1 || (extents.size() == 1 && !is_settled_hole(extents.front()))) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_blocks(contents->get_blocks(), EntryKind::kHole));
+    FEDPOOL_CO_RETURN_IF_ERROR(
+        co_await write_blocks({extents.front().blocks.begin, extents.back().blocks.end}, EntryKind::kHole));
   }
   co_return end;
 }

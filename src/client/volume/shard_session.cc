@@ -279,7 +279,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
 Task<Status> ShardSession::write_zeroes(BlockRange blocks, RequestOptions options, const RequestOrigin& origin) {
   const Runtime& runtime = locator_.get_pool().gateway.runtime;
   const Duration timeout = options.deadline - runtime.get_time();
-  while (blocks.size() > store::kMaxTransferBlocks && epochs_.has_had_history()) {
+  const uint64_t max_undivided_blocks = FEDPOOL_TEST_SWITCH("small_history_batches") ? 3 : store::kMaxTransferBlocks;
+  while (blocks.size() > max_undivided_blocks && epochs_.has_had_history()) {
     const Result<BlockRange> prefix = co_await find_trim_prefix(blocks, options.deadline);
     if (should_repeat_read(prefix.status())) continue;
     FEDPOOL_CO_RETURN_IF_ERROR(prefix.status());

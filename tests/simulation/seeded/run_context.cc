@@ -11,6 +11,7 @@ ClusterOptions prepare_cluster(const Scenario& scenario, DurabilityMonitor& moni
   test_hooks::get_switches().at("large_fleet") = scenario.is_large_fleet;
   test_hooks::get_switches().at("sold_out_undo_space") = scenario.has_sold_out_undo_space;
   test_hooks::get_switches().at("early_resumption") = scenario.cluster.seed % 5 == 0;
+  test_hooks::get_switches().at("small_history_batches") = scenario.cluster.seed % 3 == 0;
   ClusterOptions options = scenario.cluster;
   options.configure_server = [&monitor, configure = options.configure_server](
                                  size_t index, server::ServerOptions& server_options, ServerHardware& hardware) {

@@ -47,6 +47,12 @@ std::vector<SnapshotWorkload::Target*> SnapshotWorkload::list_remaining_targets(
   return targets;
 }
 
+// The destroyed disks may have been a write quorum, and the operator has confirmed a recovery without them.
+bool SnapshotWorkload::may_have_lost_writes() const {
+  return context_.recovery_times.contains(pool_id_) &&
+         std::ranges::count(context_.permitted_losses, pool_id_, &std::pair<PoolId, uint32_t>::first) > 0;
+}
+
 Task<> SnapshotWorkload::run_operator() {
   const Duration interval = context_.scenario.fault_phase_duration / draw_between(random_, 2, 30) + 100ms;
   const size_t max_target_count = draw_value(random_, {1, 2, 4, 8}) * workloads_.size();
@@ -133,7 +139,7 @@ Task<> SnapshotWorkload::run_reader(SimulatedGateway& gateway) {
                                                 &SnapshotWorkload::read_blocks, &SnapshotWorkload::read_blocks,
                                                 &SnapshotWorkload::query_allocation, &SnapshotWorkload::query_changes});
       const Status status = co_await (this->*request)(**snapshot, target, blocks);
-      FEDPOOL_CHECK(!absl::IsNotFound(status) || target.may_be_deleted || context_.scenario.loses_writes(),
+      FEDPOOL_CHECK(!absl::IsNotFound(status) || target.may_be_deleted || may_have_lost_writes(),
                     "lost snapshot: {} on {}: {}", target.name, gateway.get_process().get_name(), get_message(status));
       co_await sleep_for(gateway.get_process(), draw_log_uniform(random_, 1us, 5ms));
     }
@@ -259,7 +265,9 @@ void SnapshotWorkload::check_required_read(SimulatedGateway& gateway, CheckedVol
   const uint32_t shard_index = volume.map_block(block).shard_index;
   const Status status = context_.cluster.run_task(open_and_read(gateway, target, {block, block + 1}));
   FEDPOOL_COVER("snapshot.majority_read");
-  if (status.ok() || target.may_be_deleted || !must_serve_reads(context_, gateway, pool_id_, shard_index)) return;
+  if (status.ok() || target.may_be_deleted || may_have_lost_writes() ||
+      !must_serve_reads(context_, gateway, pool_id_, shard_index))
+    return;
   log_cluster_state(context_);
   FEDPOOL_CHECK(status.ok(), "liveness: unreadable snapshot with a majority: {} block={}: {}", target.name, block,
                 status.ToString());
@@ -270,7 +278,7 @@ void SnapshotWorkload::read_remaining_snapshots() {
   for (const Target* target : list_remaining_targets()) {
     const BlockRange blocks{0, target->workload->get_volume().get_block_count()};
     const Status status = context_.cluster.run_task(open_and_read(gateway, *target, blocks));
-    if (absl::IsNotFound(status) && target->confirmation_time == TimePoint::max()) continue;
+    if (absl::IsNotFound(status) && (target->confirmation_time == TimePoint::max() || may_have_lost_writes())) continue;
     FEDPOOL_CHECK(status.ok(), "lost snapshot: {}@{} in a healthy pool: {}", target->workload->get_volume().get_name(),
                   target->name, status.ToString());
   }

@@ -11,6 +11,7 @@ namespace {
 
 using Type = TenantRequest::Type;
 
+constexpr uint64_t kMaxTrimBlocks = 500;
 constexpr size_t kMaxBurstRequests = 1200;
 // Covers forced takeovers from several silent gateways in a row.
 constexpr Duration kMaxLatencyWithStandby = 10s;
@@ -145,7 +146,8 @@ TenantRequest Workload::draw_request(bool is_write) {
   }
 
   if (context_.scenario.has_snapshots && type == Type::kWriteZeroes && random_.draw_bool(0.05)) {
-    blocks = {random_.draw_below(blocks.begin + 1), volume_.get_block_count()};
+    blocks.begin = random_.draw_below(blocks.begin + 1);
+    blocks.end = std::min(volume_.get_block_count(), blocks.begin + kMaxTrimBlocks);
   }
 
   TenantRequest request = TenantRequest::cover_blocks(type, blocks);

@@ -19,25 +19,6 @@ class Corruption : public ShardFixture {
     return gateway;
   }
 
-  // Damages the blocks on the server's device that are filled with `value`.
-  void corrupt_blocks(size_t server_index, uint8_t value) {
-    simulation::SimulatedDevice& device = servers[server_index].device;
-    std::vector<uint8_t> bytes(kBlockBytes);
-    size_t corrupted_count = 0;
-    for (const uint64_t block : device.get_image().list_nonzero_blocks()) {
-      device.get_image().read_bytes(block * kBlockBytes, bytes);
-      if (std::ranges::count(bytes, value) != kBlockBytes) continue;
-      device.corrupt_bytes(block * kBlockBytes, 1);
-      ++corrupted_count;
-    }
-    EXPECT_GT(corrupted_count, 0);
-  }
-
-  void move_shard(const std::vector<size_t>& server_indices) {
-    commit_config(replication::begin_move(config, make_members(server_indices)));
-    converge_shard();
-  }
-
   void expect_one_lost_block(Gateway& gateway) {
     EXPECT_EQ(read_block(gateway, kCorruptBlock), kFailedRead);
     for (const uint64_t block : {kCorruptBlock - 1, kCorruptBlock + 1, kBlockCount - 1}) {

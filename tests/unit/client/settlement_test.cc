@@ -13,7 +13,6 @@ namespace {
 
 class SettlementTest : public ShardFixture {
  protected:
-  static constexpr store::ObjectId kFillerId{GrantId{100}, VolumeId{1}};
   static constexpr uint64_t kProbeBlock = 0;
   static constexpr uint64_t kDeferredBlock = 1;  // Not written before, because a full store admits overwrites.
 
@@ -25,25 +24,6 @@ class SettlementTest : public ShardFixture {
     EXPECT_EQ(read_block(gateway, kProbeBlock), 1);
     simulation.advance_time(10ms);
     return gateway;
-  }
-
-  void fill_store(size_t server_index, uint64_t free_block_count = 0) {
-    std::vector<uint8_t> bytes(kBlockBytes);
-    for (uint8_t& byte : bytes) byte = simulation.get_random().draw_id<uint64_t>();
-    const Buffer data = Buffer::copy_from(bytes);
-    store::Store& store = *servers[server_index].instance->store;
-    const auto write_block = [&](Version version) {
-      ++filler_block_;
-      const BlockRange block{filler_block_, filler_block_ + 1};
-      return simulation.run_task(store.write_blocks({kFillerId, block, version, data, {compute_crc32c(data)}})).ok();
-    };
-    for (uint64_t index = 0; index < free_block_count; ++index) ASSERT_TRUE(write_block({1, 1}));
-    while (write_block({2, 1})) continue;
-    if (free_block_count > 0) ASSERT_OK(simulation.run_task(store.discard_blocks(kFillerId, {1, 1})));
-  }
-
-  void free_store(size_t server_index) {
-    ASSERT_OK(simulation.run_task(servers[server_index].instance->store->discard_blocks(kFillerId, kMaxVersion)));
   }
 
   void fill_metadata(size_t server_index) {
@@ -82,9 +62,6 @@ class SettlementTest : public ShardFixture {
   void start_writes(Gateway& gateway, uint64_t write_count) {
     for (uint64_t index = 0; index < write_count; ++index) start_write(gateway, 2 + 2 * index, 2);
   }
-
- private:
-  uint64_t filler_block_ = 0;
 };
 
 class DeferredWrite : public SettlementTest, public testing::WithParamInterface<size_t> {};

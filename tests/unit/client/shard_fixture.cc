@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/checksum.h"
 #include "client/cluster_catalog.h"
 #include "market/bid.h"
 #include "rpc/endpoint_factory.h"
@@ -132,6 +133,43 @@ void ShardFixture::converge_shard() {
   };
   ASSERT_TRUE(simulation.wait_until([&] { return replication::can_complete_sync(config, get_synced_number); }, 20s));
   commit_config(replication::complete_sync(config));
+}
+
+void ShardFixture::corrupt_blocks(size_t server_index, uint8_t value) {
+  simulation::SimulatedDevice& device = servers[server_index].device;
+  std::vector<uint8_t> bytes(kBlockBytes);
+  size_t corrupted_count = 0;
+  for (const uint64_t block : device.get_image().list_nonzero_blocks()) {
+    device.get_image().read_bytes(block * kBlockBytes, bytes);
+    if (std::ranges::count(bytes, value) != kBlockBytes) continue;
+    device.corrupt_bytes(block * kBlockBytes, 1);
+    ++corrupted_count;
+  }
+  EXPECT_GT(corrupted_count, 0);
+}
+
+void ShardFixture::move_shard(const std::vector<size_t>& server_indices) {
+  commit_config(replication::begin_move(config, make_members(server_indices)));
+  converge_shard();
+}
+
+void ShardFixture::fill_store(size_t server_index, uint64_t free_block_count) {
+  std::vector<uint8_t> bytes(kBlockBytes);
+  for (uint8_t& byte : bytes) byte = simulation.get_random().draw_id<uint64_t>();
+  const Buffer data = Buffer::copy_from(bytes);
+  store::Store& store = *servers[server_index].instance->store;
+  const auto write_block = [&](Version version) {
+    ++filler_block_;
+    const BlockRange block{filler_block_, filler_block_ + 1};
+    return simulation.run_task(store.write_blocks({kFillerId, block, version, data, {compute_crc32c(data)}})).ok();
+  };
+  for (uint64_t index = 0; index < free_block_count; ++index) ASSERT_TRUE(write_block({1, 1}));
+  while (write_block({2, 1})) continue;
+  if (free_block_count > 0) ASSERT_OK(simulation.run_task(store.discard_blocks(kFillerId, {1, 1})));
+}
+
+void ShardFixture::free_store(size_t server_index) {
+  ASSERT_OK(simulation.run_task(servers[server_index].instance->store->discard_blocks(kFillerId, kMaxVersion)));
 }
 
 simulation::PartitionId ShardFixture::cut_links(const Gateway& gateway, const std::vector<size_t>& server_indices) {

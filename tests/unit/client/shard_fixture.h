@@ -19,6 +19,7 @@ class ShardFixture : public testing::Test {
  protected:
   static constexpr uint64_t kVolumeBytes = 8 * kMiB;
   static constexpr int kFailedRead = -1;
+  static constexpr store::ObjectId kFillerId{GrantId{100}, VolumeId{1}};
 
   struct Server {
     struct Instance {
@@ -76,6 +77,11 @@ class ShardFixture : public testing::Test {
   void commit_config(proto::ShardConfig next);
   // Waits for the replicas to synchronize, and commits complete_sync().
   void converge_shard();
+  void move_shard(const std::vector<size_t>& server_indices);
+  // Damages the blocks on the server's device that are filled with `value`.
+  void corrupt_blocks(size_t server_index, uint8_t value);
+  void fill_store(size_t server_index, uint64_t free_block_count = 0);
+  void free_store(size_t server_index);
   simulation::PartitionId cut_links(const Gateway& gateway, const std::vector<size_t>& server_indices);
 
   Status write_blocks(Gateway& gateway, uint64_t block, uint8_t value, uint64_t block_count = 1);
@@ -91,6 +97,9 @@ class ShardFixture : public testing::Test {
   VolumeId volume_id{1};              // Of the next gateway.
   std::deque<Server> servers;
   std::deque<Gateway> gateways;
+
+ private:
+  uint64_t filler_block_ = 0;
 };
 
 }  // namespace fedpool::client

@@ -1,0 +1,383 @@
+// The data path of snapshots in one shard. The seeds of the focus `snapshots` cover the races.
+
+#include "client/snapshot/snapshot_tasks.h"
+#include "client/snapshot/striped_snapshot.h"
+#include "simulation/runtime/planted_bug.h"
+#include "unit/client/shard_fixture.h"
+
+namespace fedpool::client {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+
+class SnapshotTest : public ShardFixture {
+ protected:
+  static constexpr uint64_t kBlockCount = kVolumeBytes / kBlockBytes;
+  static constexpr uint64_t kBlock = 5;
+
+  SnapshotTest() {
+    layout.set_size_bytes(kVolumeBytes);
+    layout.set_slot_blocks(replication::kMinSlotBlocks);
+    layout.add_segments()->add_shard_indices(0);
+  }
+
+  static std::shared_ptr<StripedVolume> share_volume(Gateway& gateway) {
+    return {&gateway.volume, [](auto*) {}};
+  }
+
+  Status run_task(Gateway& gateway, proto::SnapshotTask::Kind kind) {
+    proto::SnapshotTask task;
+    task.set_kind(kind);
+    task.set_revision(revision);
+    *task.add_volumes() = layout;
+    return simulation.run_task(run_snapshot_task(task, {share_volume(gateway)}));
+  }
+
+  // Returns the snapshot_id.
+  uint64_t create_snapshot(Gateway& gateway) {
+    proto::VolumeSnapshot& snapshot = *layout.add_snapshots();
+    snapshot.set_snapshot_id(++revision);
+    snapshot.set_size_bytes(kVolumeBytes);
+    snapshot.set_state(proto::VolumeSnapshot::READY);
+    EXPECT_OK(run_task(gateway, proto::SnapshotTask::CUT));
+    return revision;
+  }
+
+  void delete_snapshot(Gateway& gateway, uint64_t snapshot_id) {
+    auto& snapshots = *layout.mutable_snapshots();
+    snapshots.erase(std::ranges::find(snapshots, snapshot_id, &proto::VolumeSnapshot::snapshot_id));
+    ++revision;
+    EXPECT_OK(run_task(gateway, proto::SnapshotTask::CLEANUP));
+  }
+
+  // Writes the value 1 to kBlock, and creates snapshot 1.
+  Gateway& prepare_shard(size_t copies, size_t standby_count) {
+    create_shard(copies, standby_count);
+    Gateway& gateway = add_gateway();
+    EXPECT_OK(write_blocks(gateway, kBlock, 1));
+    create_snapshot(gateway);
+    simulation.advance_time(1s);
+    return gateway;
+  }
+
+  Result<Buffer> read_snapshot(Gateway& gateway, uint64_t snapshot_id, BlockRange blocks) {
+    StripedSnapshot snapshot(share_volume(gateway), layout, snapshot_id);
+    return simulation.run_task(snapshot.read(blocks.begin * kBlockBytes, blocks.size() * kBlockBytes));
+  }
+
+  // As read_block().
+  int read_snapshot_block(Gateway& gateway, uint64_t snapshot_id, uint64_t block) {
+    const Result<Buffer> data = read_snapshot(gateway, snapshot_id, {block, block + 1});
+    if (!data.ok()) return kFailedRead;
+    EXPECT_EQ(std::ranges::count(*data, *data->data()), kBlockBytes);
+    return *data->data();
+  }
+
+  store::GrantUsage get_usage(size_t server_index) {
+    return servers[server_index].instance->store->get_usage(servers[server_index].grant_id);
+  }
+
+  double sum_write_units() {
+    double units = 0;
+    for (Server& server : servers) units += server.device.get_counters().write_units;
+    return units;
+  }
+
+  // Writes outside the live range: holes, or else `data`.
+  Status write_addresses(Gateway& gateway, BlockRange addresses, Buffer data = {}) {
+    const auto write = [&]() -> Task<Status> {
+      ShardSession& session = **co_await gateway.volume.open_session(0);
+      const auto admission = co_await session.admit_history_change(gateway.volume.get_request_deadline());
+      const History::Turn turn(session.open_history(), /*is_exclusive=*/true);
+      co_return co_await session.open_history().get_writer().write_blocks(
+          addresses, data.empty() ? EntryKind::kHole : EntryKind::kData, data);
+    };
+    return simulation.run_task(write());
+  }
+
+  // Acknowledges the value 2 in kBlock, and stops the gateway before its link has reached `server_indices`.
+  void write_and_pause(Gateway& gateway, const std::vector<size_t>& server_indices = {0, 1, 2, 3}) {
+    gateway.tasks.spawn([&]() -> Task<> {
+      gateway.started_write_status = co_await gateway.volume.write(
+          kBlock * kBlockBytes, Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 2)), gateway);
+      gateway.process.pause();
+      cut_links(gateway, server_indices);
+    });
+    ASSERT_TRUE(simulation.wait_until([&] { return gateway.started_write_status.has_value(); }, 1s));
+    simulation.advance_time(1s);
+    ASSERT_EQ(get_usage(0).retained_bytes, kBlockBytes);
+  }
+
+  proto::VolumeLayout layout;
+  uint64_t revision = 0;
+};
+
+TEST_F(SnapshotTest, KeepsDataAndZerosThroughDeletionsInAnyOrder) {
+  Gateway& gateway = prepare_shard(3, 1);
+  ASSERT_OK(write_blocks(gateway, kBlock + 1, 2));
+  const uint64_t second_id = create_snapshot(gateway);
+  ASSERT_OK(write_blocks(gateway, kBlock, 3, 3));
+  const uint64_t third_id = create_snapshot(gateway);
+  ASSERT_OK(simulation.run_task(gateway.volume.write_zeroes(0, kVolumeBytes, gateway)));
+  const auto read_blocks = [&](uint64_t snapshot_id) {
+    std::vector<int> values;
+    for (uint64_t block = kBlock; block < kBlock + 3; ++block)
+      values.push_back(read_snapshot_block(gateway, snapshot_id, block));
+    return values;
+  };
+  EXPECT_THAT(read_blocks(second_id), ElementsAre(1, 2, 0));
+  StripedSnapshot deleted(share_volume(gateway), layout, second_id);
+  delete_snapshot(gateway, second_id);
+  EXPECT_TRUE(absl::IsNotFound(simulation.run_task(deleted.read(0, kVolumeBytes)).status()));
+  EXPECT_THAT(read_blocks(1), ElementsAre(1, 0, 0));
+  delete_snapshot(gateway, 1);
+  EXPECT_THAT(read_blocks(third_id), ElementsAre(3, 3, 3));
+  delete_snapshot(gateway, third_id);
+  simulation.advance_time(1s);
+  EXPECT_EQ(get_usage(0), store::GrantUsage{.data_bytes = kBlockBytes});  // The control block.
+}
+
+TEST_F(SnapshotTest, ListsExactlyTheChangedBlocks) {
+  Gateway& gateway = prepare_shard(3, 1);
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  const uint64_t second_id = create_snapshot(gateway);
+  ASSERT_OK(write_blocks(gateway, 100, 3, 2));
+  const uint64_t third_id = create_snapshot(gateway);
+  ASSERT_OK(write_blocks(gateway, 200, 4));
+  const auto list_changes = [&](uint64_t base_id) {
+    StripedSnapshot snapshot(share_volume(gateway), layout, third_id);
+    return simulation.run_task(snapshot.get_changes(base_id, 0, kVolumeBytes)).value();
+  };
+  const auto is_extent = [](uint64_t block_count, bool is_changed) {
+    return FieldsAre(block_count * kBlockBytes, is_changed);
+  };
+  EXPECT_THAT(list_changes(second_id),
+              ElementsAre(is_extent(100, false), is_extent(2, true), is_extent(kBlockCount - 102, false)));
+  delete_snapshot(gateway, second_id);
+  EXPECT_THAT(list_changes(1), ElementsAre(is_extent(kBlock, false), is_extent(1, true), is_extent(99 - kBlock, false),
+                                           is_extent(2, true), is_extent(kBlockCount - 102, false)));
+}
+
+TEST_F(SnapshotTest, EachOf256HasItsOwnBlock) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  for (int value = 0; value < 256; ++value) {
+    ASSERT_OK(write_blocks(gateway, kBlock, value));
+    create_snapshot(gateway);
+  }
+  ASSERT_OK(write_blocks(gateway, kBlock, 7, 2));
+  Gateway& reader = add_gateway();
+  for (int value = 0; value < 256; ++value) ASSERT_EQ(read_snapshot_block(reader, value + 1, kBlock), value);
+  EXPECT_EQ(read_snapshot_block(reader, 1, kBlock + 1), 0);
+  EXPECT_EQ(reader.context.fence_count, 0);
+}
+
+TEST_F(SnapshotTest, FirstOverwriteWritesAsMuchAsAnother) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1, kBlockCount / 2));
+  create_snapshot(gateway);
+  std::vector<double> units;
+  for (const uint8_t value : {2, 3}) {
+    simulation.advance_time(5s);
+    const double start_units = sum_write_units();
+    for (uint64_t block = 0; block < kBlockCount / 2; block += 4) {
+      ASSERT_OK(write_blocks(gateway, block, value));
+      simulation.advance_time(10ms);
+    }
+    simulation.advance_time(5s);
+    units.push_back(sum_write_units() - start_units);
+  }
+  EXPECT_LE(units[0], 1.05 * units[1]);
+  EXPECT_EQ(read_snapshot_block(add_gateway(), 1, 4), 1);
+}
+
+TEST_F(SnapshotTest, ReadOfAWriteWithoutAnEntryDeposesNoGateway) {
+  write_and_pause(prepare_shard(3, 1));
+  Gateway& reader = add_gateway();
+  EXPECT_EQ(read_snapshot_block(reader, 1, kBlock), 1);
+  EXPECT_EQ(reader.context.fence_count, 0);
+  EXPECT_EQ(read_block(reader, kBlock), 2);
+  simulation.advance_time(1s);
+  ASSERT_OK(write_blocks(reader, 0, 3));
+  simulation.advance_time(1s);
+  EXPECT_EQ(get_usage(0).retained_bytes, 0);
+  EXPECT_EQ(read_snapshot_block(reader, 1, kBlock), 1);
+}
+
+TEST_F(SnapshotTest, EntryGoesToTheStandbyOfADeadReplica) {
+  Gateway& gateway = prepare_shard(3, 1);
+  stop_server(2);
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  simulation.advance_time(1s);
+  EXPECT_EQ(get_usage(0).retained_bytes, 0);
+  EXPECT_EQ(get_usage(3).data_bytes, 2 * kBlockBytes);
+  rejoin_server(2);
+  converge_shard();
+  corrupt_blocks(0, 1);
+  corrupt_blocks(1, 1);
+  EXPECT_EQ(read_snapshot_block(add_gateway(), 1, kBlock), 1);
+}
+
+TEST_F(SnapshotTest, HandoversWithoutAWriteQuorumRepeatNoRewrite) {
+  write_and_pause(prepare_shard(3, 0));
+  stop_server(2);
+  const std::array readers{&add_gateway(), &add_gateway()};
+  for (Gateway* reader : {readers[0], readers[1], readers[0]}) {
+    ASSERT_EQ(read_block(*reader, kBlock), 2);
+    simulation.advance_time(1s);
+  }
+  const store::GrantUsage usage = get_usage(0);
+  const TimePoint start_time = simulation.get_time();
+  for (size_t count = 1; count <= 20; ++count) {
+    ASSERT_EQ(read_block(*readers[count % 2], kBlock), 2);
+    ASSERT_EQ(read_snapshot_block(*readers[count % 2], 1, kBlock), 1);
+  }
+  EXPECT_LT(simulation.get_time() - start_time, 5s);
+  EXPECT_EQ(get_usage(0), usage);
+  rejoin_server(2);
+  converge_shard();
+  ASSERT_OK(write_blocks(*readers[0], 0, 3));
+  simulation.advance_time(10s);
+  EXPECT_EQ(get_usage(0).retained_bytes, 0);
+  EXPECT_EQ(read_snapshot_block(*readers[1], 1, kBlock), 1);
+}
+
+// The parameter enables the planted bug that the test is for.
+class SnapshotRule : public SnapshotTest, public testing::WithParamInterface<bool> {
+ protected:
+  void plant_bug(const std::string& name) {
+    if (GetParam()) bug_.emplace(simulation::enable_planted_bug(name));
+  }
+
+ private:
+  std::optional<decltype(simulation::enable_planted_bug(""))> bug_;
+};
+INSTANTIATE_TEST_SUITE_P(HasBug, SnapshotRule, testing::Bool());
+
+TEST_P(SnapshotRule, MoveKeepsWhatASealedWriteHasReplaced) {
+  plant_bug("snapshot.copy_void_version_as_final");
+  write_and_pause(prepare_shard(3, 0));
+  stop_server(2);
+  Gateway& reader = add_gateway();
+  ASSERT_EQ(read_block(reader, kBlock), 2);
+  reader.process.pause();
+  move_shard({4, 5, 6});
+  EXPECT_EQ(read_snapshot_block(add_gateway(), 1, kBlock), GetParam() ? kFailedRead : 1);
+}
+
+TEST_P(SnapshotRule, EntryOnOnlyAMajorityGetsItsLastCopyBeforeTheRelease) {
+  plant_bug("snapshot.trust_entry_on_majority");
+  write_and_pause(prepare_shard(3, 0), {2});
+  Gateway& reader = add_gateway();
+  const simulation::PartitionId partition = cut_links(reader, {2});
+  simulation.advance_time(1s);
+  ASSERT_EQ(read_block(reader, kBlock), 2);
+  simulation.advance_time(1s);
+  simulation.get_network().heal(partition);
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(write_blocks(reader, kBlock, 3));
+    simulation.advance_time(10s);
+  }
+  ASSERT_EQ(get_usage(2).retained_bytes, 0);
+  EXPECT_EQ(get_usage(2).data_bytes == get_usage(0).data_bytes, !GetParam());
+}
+
+TEST_F(SnapshotTest, DeferredWriteIsDecidedBeforeTheCut) {
+  Gateway& writer = prepare_shard(2, 1);
+  delete_snapshot(writer, 1);
+  cut_links(writer, {1, 2});
+  start_write(writer, kBlock + 1, 2);
+  simulation.advance_time(100ms);
+  writer.process.pause();
+  for (const size_t index : {0, 2}) fill_store(index);
+  Gateway& owner = add_gateway();
+  cut_links(owner, {1});
+  ASSERT_EQ(read_block(owner, kBlock), 1);
+  for (const size_t index : {0, 2}) free_store(index);
+  simulation.advance_time(30s);
+  const auto is_stored_again = [&] {
+    store::Store& store = *servers[2].instance->store;
+    const BlockRange blocks{kBlock + 1, kBlock + 2};
+    return !simulation.run_task(store.read_extents({servers[2].grant_id, volume_id}, blocks, {}, 1)).value().empty();
+  };
+  ASSERT_FALSE(is_stored_again());
+  const uint64_t snapshot_id = create_snapshot(owner);
+  EXPECT_TRUE(is_stored_again());
+  EXPECT_EQ(read_snapshot_block(owner, snapshot_id, kBlock + 1), 2);
+}
+
+TEST_P(SnapshotRule, SynchronizationCopiesALongVoidExtentWhole) {
+  plant_bug("divide_long_void_extent");
+  Gateway& writer = prepare_shard(3, 0);
+  ASSERT_OK(write_addresses(writer, replication::get_slot_blocks(layout.slot_blocks(), 2, {0, layout.slot_blocks()})));
+  writer.process.pause();
+  stop_server(2);
+  Gateway& reader = add_gateway();
+  ASSERT_EQ(read_block(reader, kBlock), 1);
+  reader.process.pause();
+  commit_config(replication::begin_move(config, make_members({0, 1, 4})));
+  const auto is_synced = [&] { return servers[4].get_status().synced_number == config.number(); };
+  EXPECT_EQ(simulation.wait_until(is_synced, 1s), !GetParam());
+}
+
+class LostSnapshotBlock : public SnapshotTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(HasDeadReplica, LostSnapshotBlock, testing::Bool());
+
+TEST_P(LostSnapshotBlock, FailsAloneAndStopsNoWrite) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 3, 16));
+  ASSERT_OK(write_blocks(gateway, kBlock, 1));
+  create_snapshot(gateway);
+  simulation.advance_time(5s);
+  for (const size_t index : {0, 1, 2}) corrupt_blocks(index, 1);
+  if (GetParam()) stop_server(2);
+  ASSERT_OK(write_blocks(gateway, 0, 2, 16));
+  simulation.advance_time(5s);
+  if (GetParam()) rejoin_server(2);
+  for (uint64_t block = 100; block < 100 + 2 * kMaxTailWriteCount; ++block) ASSERT_OK(write_blocks(gateway, block, 2));
+  EXPECT_EQ(read_block(gateway, kBlock), 2);
+  EXPECT_EQ(read_snapshot_block(gateway, 1, kBlock), kFailedRead);
+  for (const uint64_t block : {kBlock - 1, kBlock + 1}) EXPECT_EQ(read_snapshot_block(gateway, 1, block), 3);
+}
+
+TEST_F(SnapshotTest, LostControlBlockEndsTheSnapshotsButNotTheVolume) {
+  Gateway& writer = prepare_shard(3, 1);
+  ASSERT_OK(write_blocks(writer, kBlock, 2));
+  simulation.advance_time(1s);
+  const Buffer garbage = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 9));
+  ASSERT_OK(write_addresses(writer, replication::kControlBlock, garbage));
+  simulation.advance_time(5s);
+  for (const size_t index : {0, 1, 2}) corrupt_blocks(index, 9);
+  Gateway& gateway = add_gateway();
+  for (uint64_t block = 100; block < 100 + 2 * kMaxTailWriteCount; ++block) ASSERT_OK(write_blocks(gateway, block, 3));
+  EXPECT_TRUE(absl::IsNotFound(read_snapshot(gateway, 1, {100, 101}).status()));
+  // The slot of the lost snapshot is reused, and its entry must not return.
+  const uint64_t snapshot_id = create_snapshot(gateway);
+  write_and_pause(gateway);
+  EXPECT_EQ(read_snapshot_block(add_gateway(), snapshot_id, kBlock), 2);
+}
+
+TEST_F(SnapshotTest, LongTrimRetainsLittleAtATime) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1, kBlockCount));
+  create_snapshot(gateway);
+  std::optional<Status> status;
+  gateway.tasks.spawn([&]() -> Task<> { status = co_await gateway.volume.write_zeroes(0, kVolumeBytes, gateway); });
+  uint64_t max_unlinked_bytes = 0;
+  const auto is_finished = [&] {
+    max_unlinked_bytes = std::max(max_unlinked_bytes, kVolumeBytes - std::min(kVolumeBytes, get_usage(0).data_bytes));
+    return status.has_value() && get_usage(0).retained_bytes == 0;
+  };
+  ASSERT_TRUE(simulation.wait_until(is_finished, 10s, 10us));
+  EXPECT_OK(*status);
+  EXPECT_LE(max_unlinked_bytes, 4 * kMiB);
+  EXPECT_EQ(read_block(gateway, kBlockCount - 1), 0);
+  EXPECT_EQ(std::ranges::count(read_snapshot(gateway, 1, {0, kBlockCount}).value(), 1), kVolumeBytes);
+}
+
+}  // namespace
+}  // namespace fedpool::client

@@ -85,15 +85,12 @@ class SnapshotTest : public ShardFixture {
   }
 
   // Writes outside the live range: holes, or else `data`.
-  Status write_addresses(Gateway& gateway, BlockRange addresses, Buffer data = {}) {
-    const auto write = [&]() -> Task<Status> {
-      ShardSession& session = **co_await gateway.volume.open_session(0);
-      const auto admission = co_await session.admit_history_change(gateway.volume.get_request_deadline());
-      const History::Turn turn(session.open_history(), /*is_exclusive=*/true);
-      co_return co_await session.open_history().get_writer().write_blocks(
-          addresses, data.empty() ? EntryKind::kHole : EntryKind::kData, data);
-    };
-    return simulation.run_task(write());
+  static Task<Status> write_addresses(Gateway& gateway, BlockRange addresses, Buffer data = {}) {
+    ShardSession& session = **co_await gateway.volume.open_session(0);
+    const auto admission = co_await session.admit_history_change(gateway.volume.get_request_deadline());
+    const History::Turn turn(session.open_history(), /*is_exclusive=*/true);
+    co_return co_await session.open_history().get_writer().write_blocks(
+        addresses, data.empty() ? EntryKind::kHole : EntryKind::kData, data);
   }
 
   // Acknowledges the value 2 in kBlock, and stops the gateway before its link has reached `server_indices`.
@@ -311,7 +308,10 @@ TEST_F(SnapshotTest, DeferredWriteIsDecidedBeforeTheCut) {
 TEST_P(SnapshotRule, SynchronizationCopiesALongVoidExtentWhole) {
   plant_bug("divide_long_void_extent");
   Gateway& writer = prepare_shard(3, 0);
-  ASSERT_OK(write_addresses(writer, replication::get_slot_blocks(layout.slot_blocks(), 2, {0, layout.slot_blocks()})));
+  const BlockRange slot = replication::get_slot_blocks(layout.slot_blocks(), 2, {0, layout.slot_blocks()});
+  cut_links(writer, {2});
+  writer.tasks.spawn([&writer, slot]() -> Task<> { (co_await write_addresses(writer, slot)).IgnoreError(); });
+  simulation.advance_time(10ms);
   writer.process.pause();
   stop_server(2);
   Gateway& reader = add_gateway();
@@ -348,7 +348,7 @@ TEST_F(SnapshotTest, LostControlBlockEndsTheSnapshotsButNotTheVolume) {
   ASSERT_OK(write_blocks(writer, kBlock, 2));
   simulation.advance_time(1s);
   const Buffer garbage = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 9));
-  ASSERT_OK(write_addresses(writer, replication::kControlBlock, garbage));
+  ASSERT_OK(simulation.run_task(write_addresses(writer, replication::kControlBlock, garbage)));
   simulation.advance_time(5s);
   for (const size_t index : {0, 1, 2}) corrupt_blocks(index, 9);
   Gateway& gateway = add_gateway();

@@ -71,13 +71,16 @@ void apply_watermark(const Member& member, VolumeState& state, const RequestHead
   }
 }
 
-// Requires that the member knows every seal below `watermark`.
-void release_settled_writes(Member& member, VolumeId volume_id, Version watermark) {
+// Requires that the member knows every seal below `watermark`. Keeps the writes that start below `first_block`.
+void release_settled_writes(Member& member, VolumeId volume_id, Version watermark, uint64_t first_block = 0) {
   const VolumeView view = member.get_view(volume_id);
   Version after;
   for (const VersionedRange write : view.list_uncommitted_writes()) {
     if (write.version > watermark) break;
-    if (!view.commit_state->aborts_any_block(write) && !view.commit_state->may_be_deferred(write.version)) continue;
+    if (write.blocks.begin >= first_block && !view.commit_state->aborts_any_block(write) &&
+        !view.commit_state->may_be_deferred(write.version)) {
+      continue;
+    }
     view.store.release_versions(view.object_id, {after, {write.version.epoch, write.version.sequence - 1}});
     after = write.version;
   }
@@ -452,6 +455,11 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   // A sync may have started to store a version that is void from now on; it must be visible to the owner's first read.
   co_await member.wait_for_writes();
   release_settled_writes(member, volume_id, decode_object<Version>(to_bytes(request.commit_state().watermark())));
+  if (request.first_released_block() != 0) {
+    CommitState requested;
+    requested.merge(request.commit_state());
+    release_settled_writes(member, volume_id, requested.get_settled_through(), request.first_released_block());
+  }
   // Finds a new seal empty while few writes follow it, so that later fences need not search for its versions.
   (co_await read_tail(member, volume_id, 0)).IgnoreError();
   if (request.syncs_host_record()) co_await member.get_context().sync_host_record();

@@ -5,7 +5,7 @@
 #include "base/backoff.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "client/ownership/settlement_plan.h"
+#include "client/ownership/fence.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::client {
@@ -21,6 +21,16 @@ constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
 bool is_hole(const Location& location) { return location.kind == EntryKind::kHole; }
+
+// Returns the blocks among `blocks` for which `extents` have a version of at least `min_version`.
+std::vector<BlockRange> select_ranges(const ExtentList& extents, BlockRange blocks, Version min_version = {}) {
+  std::vector<BlockRange> ranges;
+  for (const Extent& extent : extents) {
+    if (extent.version >= min_version && extent.blocks.overlaps(blocks))
+      ranges.push_back(extent.blocks.intersect(blocks));
+  }
+  return merge_overlapping_ranges(std::move(ranges));
+}
 
 }  // namespace
 
@@ -169,30 +179,28 @@ Task<Status> History::write_control(ControlBlock control) {
 
 Task<Status> History::preserve_tail(const ExtentList& tail) {
   const replication::CommitState& commit_state = ownership_->get_state().commit_state;
-  const bool may_lack_write_quorum = commit_state.get_incomplete_through() > commit_state.get_watermark() &&
-                                     !FEDPOOL_PLANTED_BUG("snapshot.trust_entry_on_majority");
-  const std::span<const replication::Cut> cuts = control_.list_write_cuts();
+  if (commit_state.get_incomplete_through() > commit_state.get_watermark() &&
+      !FEDPOOL_PLANTED_BUG("snapshot.trust_entry_on_majority")) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await complete_copies(tail));
+  }
+  if (control_.list_write_cuts().empty()) co_return absl::OkStatus();
+  const std::vector<BlockRange> ranges = select_ranges(tail, {0, control_.get_slot_blocks()}, get_target().cut);
+  co_return co_await run_until_failure(ownership_->get_runtime(), ranges.size(), kMaxConcurrentRanges,
+                                       [&](size_t index) { return preserve_range(ranges[index]); });
+}
+
+Task<Status> History::complete_copies(const ExtentList& tail) {
   // Without a cut, a resize may have made the slots live.
   const uint64_t live_end = control_.get_cuts().empty() ? kControlBlock.begin : control_.get_slot_blocks();
-  std::vector<BlockRange> slot_ranges;
-  std::vector<BlockRange> live_ranges;
-  for (const Extent& extent : tail) {
-    if (may_lack_write_quorum && extent.blocks.end > live_end) {
-      slot_ranges.push_back(extent.blocks.intersect({live_end, kAllBlocks.end}));
-    }
-    if (!cuts.empty() && extent.version >= cuts.front().version && extent.blocks.begin < live_end) {
-      live_ranges.push_back(extent.blocks);
-    }
-  }
-  slot_ranges = merge_overlapping_ranges(std::move(slot_ranges));
-  live_ranges = merge_overlapping_ranges(std::move(live_ranges));
-  Runtime& runtime = ownership_->get_runtime();
-  // What a settlement has stored on only a majority must get its last copies before anything is released.
-  FEDPOOL_CO_RETURN_IF_ERROR(
-      co_await run_until_failure(runtime, slot_ranges.size(), kMaxConcurrentRanges,
-                                 [&](size_t index) { return writer_.rewrite_blocks(slot_ranges[index]); }));
-  co_return co_await run_until_failure(runtime, live_ranges.size(), kMaxConcurrentRanges,
-                                       [&](size_t index) { return preserve_range(live_ranges[index]); });
+  const std::vector<BlockRange> ranges = select_ranges(tail, {live_end, kControlBlock.begin});
+  const bool has_control = !select_ranges(tail, kControlBlock).empty();
+  if (ranges.empty() && !has_control) co_return absl::OkStatus();
+  FEDPOOL_COVER("snapshot.copies_completed");
+  // This may take many epochs, and the members would retain the entries of each.
+  (co_await seal_members(*ownership_, ownership_->get_state().commit_state, live_end)).IgnoreError();
+  if (has_control) FEDPOOL_CO_RETURN_IF_ERROR(co_await write_control(control_));
+  co_return co_await run_until_failure(ownership_->get_runtime(), ranges.size(), kMaxConcurrentRanges,
+                                       [&](size_t index) { return writer_.rewrite_blocks(ranges[index]); });
 }
 
 Task<Status> History::preserve_range(BlockRange blocks) {

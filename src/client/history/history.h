@@ -83,6 +83,9 @@ class History {
   Task<bool> repeat_until_success(std::function<Task<Status>()> operation);
   Task<Status> load_control();
   Task<Status> preserve_tail(const ExtentList& tail);
+  // Gives a write quorum to the entries and the control block in `tail`, which a settlement may have left on a
+  // majority.
+  Task<Status> complete_copies(const ExtentList& tail);
   // Requires that every earlier write of `blocks` is preserved, or is part of the same tail.
   Task<Status> preserve_range(BlockRange blocks);
   // Returns the versions below the newest visible cut, for a nonempty prefix of `blocks`.

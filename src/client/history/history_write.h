@@ -12,6 +12,7 @@ class HistoryWrite final : private EpochWaiter {
   HistoryWrite(Ownership& ownership, BlockRange addresses, replication::EntryKind kind);
   ~HistoryWrite() override;
 
+  [[nodiscard]] Version get_version() const { return uncommitted_.version; }
   // Sends a link to `sources`, or zeros if there are none. Unless it is urgent, each replica stores it with its next
   // commit. Returns whether the write has committed.
   Task<bool> send_reference(const ExtentList& sources, bool is_urgent);

@@ -26,9 +26,9 @@ SlotWriter::SlotWriter(Ownership& ownership, SettledReader read_settled, std::fu
         co_return co_await read_settled(ownership_, blocks, mode, options);
       }) {}
 
-Task<Result<Locations>> SlotWriter::list_entries(BlockRange blocks, uint64_t offset) {
+Task<Result<Locations>> SlotWriter::list_entries(BlockRange blocks, uint64_t offset, QuorumRead::Mode mode) {
   const Result<BlockContents> contents =
-      co_await read_blocks_({blocks.begin + offset, blocks.end + offset}, QuorumRead::Mode::kVersionsOnly, kMaxVersion);
+      co_await read_blocks_({blocks.begin + offset, blocks.end + offset}, mode, kMaxVersion);
   if (!contents.ok()) co_return contents.status();
   Locations entries{{blocks}};
   fill_from_slot(entries, contents->extents, offset);
@@ -63,8 +63,7 @@ Task<Status> SlotWriter::copy_locations(const Locations& sources, Target target)
   const std::vector<std::span<const Location>> runs = divide_into_runs(sources);
   co_return co_await run_until_failure(ownership_.get_runtime(), runs.size(), kMaxConcurrentRuns, [&](size_t index) {
     const Location run = join_run(runs[index]);
-    if (run.kind == EntryKind::kData)
-      return run.offset == target.offset ? copy_data(run, target) : link_run(runs[index], target);
+    if (run.kind == EntryKind::kData) return link_run(runs[index], target);
     return write_blocks({run.blocks.begin + target.offset, run.blocks.end + target.offset}, run.kind);
   });
 }
@@ -90,10 +89,9 @@ bool SlotWriter::is_settled_hole(const Extent& extent) const {
 }
 
 Task<Status> SlotWriter::rewrite_blocks(BlockRange addresses) {
-  // Only a read of its data shows that a deferred version is lost.
-  if (addresses.size() <= store::kMaxTransferBlocks) co_return co_await copy_data({addresses}, {});
   while (!addresses.empty()) {
-    const Result<Locations> entries = co_await list_entries(addresses, 0);
+    // Every write of the history may take effect, so a link also decides a version that was deferred for lack of space.
+    const Result<Locations> entries = co_await list_entries(addresses, 0, QuorumRead::Mode::kAnyVersions);
     if (!entries.ok()) co_return entries.status();
     FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_locations(*entries, {}));
     addresses.begin = entries->back().blocks.end;
@@ -110,19 +108,21 @@ Task<Status> SlotWriter::link_run(std::span<const Location> run, Target target) 
                      EntryKind::kData);
   if (co_await write.send_reference(sources, is_urgent())) co_return absl::OkStatus();
   FEDPOOL_COVER("snapshot.link_needs_data");
-  Result<BlockContents> contents = co_await read_blocks_(whole.get_addresses(), QuorumRead::Mode::kData, target.cut);
+  // A link may replace its own sources.
+  const Version first_skipped = std::min(target.cut, write.get_version());
+  Result<BlockContents> contents = co_await read_blocks_(whole.get_addresses(), QuorumRead::Mode::kData, first_skipped);
   if (contents.ok() && has_versions(contents->extents, run))
     co_return co_await write.send_data(std::move(contents->data));
   // The version of the link must never have other contents, so later ones replace it.
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(whole, target));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(whole, first_skipped, target));
   write.commit_as_overwritten();
   co_return absl::OkStatus();
 }
 
-Task<Status> SlotWriter::copy_data(Location source, Target target) {
+Task<Status> SlotWriter::copy_data(Location source, Version first_skipped, Target target) {
   FEDPOOL_COVER("snapshot.data_copied");
   const Result<BlockContents> contents =
-      co_await read_blocks_(source.get_addresses(), QuorumRead::Mode::kData, target.cut);
+      co_await read_blocks_(source.get_addresses(), QuorumRead::Mode::kData, first_skipped);
   if (contents.ok()) co_return co_await write_contents(*contents, source.offset, target);
   if (!absl::IsDataLoss(contents.status())) co_return contents.status();
   const auto [begin, end] = source.blocks;
@@ -131,7 +131,7 @@ Task<Status> SlotWriter::copy_data(Location source, Target target) {
   }
   for (const BlockRange half : {BlockRange{begin, (begin + end) / 2}, {(begin + end) / 2, end}}) {
     source.blocks = half;
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(source, target));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(source, first_skipped, target));
   }
   co_return absl::OkStatus();
 }

@@ -4,7 +4,7 @@
 
 namespace fedpool::client {
 
-// Reads within one epoch, and returns only settled versions unless options.first_skipped is set.
+// Reads within one epoch, and returns only settled versions unless options.first_skipped or Mode::kAnyVersions is set.
 using SettledReader =
     std::function<Task<Result<BlockContents>>(Ownership&, BlockRange, QuorumRead::Mode, const RequestOptions&)>;
 
@@ -23,7 +23,8 @@ class SlotWriter {
 
   [[nodiscard]] const BlockReader& get_reader() const { return read_blocks_; }
   // Returns the entries of a nonempty prefix of `blocks`, which are relative to `offset`.
-  Task<Result<Locations>> list_entries(BlockRange blocks, uint64_t offset);
+  Task<Result<Locations>> list_entries(BlockRange blocks, uint64_t offset,
+                                       QuorumRead::Mode mode = QuorumRead::Mode::kVersionsOnly);
 
   // `data` is empty unless `kind` is kData.
   Task<Status> write_blocks(BlockRange addresses, EntryKind kind, Buffer data = {});
@@ -32,12 +33,12 @@ class SlotWriter {
   Task<Status> copy_locations(const Locations& sources, Target target);
   // Turns a nonempty prefix of `addresses` into holes, with at most one write, and returns its end.
   Task<Result<uint64_t>> clear_prefix(BlockRange addresses);
-  // Stores the present contents of `addresses` again, outside the live range.
+  // Stores the present contents of `addresses` again, which must be in slots.
   Task<Status> rewrite_blocks(BlockRange addresses);
 
  private:
   Task<Status> link_run(std::span<const Location> run, Target target);
-  Task<Status> copy_data(Location source, Target target);
+  Task<Status> copy_data(Location source, Version first_skipped, Target target);
   Task<Status> write_contents(const BlockContents& contents, uint64_t source_offset, Target target);
   Task<Status> wait_for_write_quorum();
   [[nodiscard]] bool is_settled_hole(const Extent& extent) const;

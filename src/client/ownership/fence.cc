@@ -186,10 +186,12 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index) {
   co_return response.ok() && response->is_granted();
 }
 
-Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state) {
+Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state,
+                          uint64_t first_released_block) {
   OwnerState& state = ownership.get_state();
   const ShardRoute& route = ownership.get_route();
-  const proto::SealRequest request = make_seal_request(ownership, commit_state);
+  proto::SealRequest request = make_seal_request(ownership, commit_state);
+  request.set_first_released_block(first_released_block);
   proto::SealRequest sync_request = request;
   sync_request.set_syncs_host_record(!FEDPOOL_PLANTED_BUG("seal_without_host_record"));
   MemberSet sealed;

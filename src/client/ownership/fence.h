@@ -27,8 +27,9 @@ Task<FenceResult> fence_members(Ownership& ownership, FenceOptions options);
 Task<bool> send_commit_state(Ownership& ownership, size_t member_index);
 
 // Stores `commit_state` durably on a majority, and on the other members if they respond, and then merges it into the
-// owner's. Fails with kResourceExhausted if only space is lacking.
-Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state);
+// owner's. Fails with kResourceExhausted if only space is lacking. See proto::SealRequest for `first_released_block`.
+Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state,
+                          uint64_t first_released_block = 0);
 
 // Stores the owner's commit state on each uninformed member that replies, until the epoch ends.
 Task<> inform_members(Ownership& ownership);

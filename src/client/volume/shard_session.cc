@@ -70,8 +70,8 @@ Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumR
 
 Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
                                                         const RequestOptions& options) {
-  // A retained version is not the present one, so no settlement can store it again.
-  if (options.first_skipped != kMaxVersion)
+  // Neither a retained version nor the result of kAnyVersions needs a settlement.
+  if (options.first_skipped != kMaxVersion || mode == QuorumRead::Mode::kAnyVersions)
     co_return co_await QuorumRead(ownership, blocks, mode, options).read_contents();
   while (!ownership.has_ended() && overtake_preceding_writes(ownership, blocks)) {
     FEDPOOL_COVER("client.read_waits_for_earlier_connection");

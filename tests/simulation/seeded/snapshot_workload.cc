@@ -299,7 +299,8 @@ void SnapshotWorkload::wait_for_cleanup() {
 void SnapshotWorkload::check_empty_slots() {
   const auto count_slot_bytes = [&]() -> Task<uint64_t> {
     uint64_t byte_count = 0;
-    for (const proto::ShardConfig& config : context_.control_plane.get_layouts().at(pool_id_).shards()) {
+    const proto::PoolLayout layout = context_.control_plane.get_layouts().at(pool_id_);
+    for (const proto::ShardConfig& config : layout.shards()) {
       for (const proto::ShardMember& replica : config.replicas()) {
         const SimulatedServer& server = context_.control_plane.get_server(replica.server());
         if (!server.is_serving()) continue;

@@ -84,7 +84,7 @@ class SnapshotTest : public ShardFixture {
     return units;
   }
 
-  // Writes outside the live range: holes, or else `data`.
+  // Writes any addresses, past the queue: holes, or else `data`.
   static Task<Status> write_addresses(Gateway& gateway, BlockRange addresses, Buffer data = {}) {
     ShardSession& session = **co_await gateway.volume.open_session(0);
     const auto admission = co_await session.admit_history_change(gateway.volume.get_request_deadline());
@@ -308,9 +308,9 @@ TEST_F(SnapshotTest, DeferredWriteIsDecidedBeforeTheCut) {
 TEST_P(SnapshotRule, SynchronizationCopiesALongVoidExtentWhole) {
   plant_bug("divide_long_void_extent");
   Gateway& writer = prepare_shard(3, 0);
-  const BlockRange slot = replication::get_slot_blocks(layout.slot_blocks(), 2, {0, layout.slot_blocks()});
+  const BlockRange blocks{kBlockCount, layout.slot_blocks()};
   cut_links(writer, {2});
-  writer.tasks.spawn([&writer, slot]() -> Task<> { (co_await write_addresses(writer, slot)).IgnoreError(); });
+  writer.tasks.spawn([&writer, blocks]() -> Task<> { (co_await write_addresses(writer, blocks)).IgnoreError(); });
   simulation.advance_time(10ms);
   writer.process.pause();
   stop_server(2);

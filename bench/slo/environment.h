@@ -10,6 +10,7 @@ namespace fedpool::simulation {
 struct EnvironmentOptions {
   // What the servers and the gateway of one rack share. Zero is unlimited.
   double link_mbit_s = 0;
+  bool declares_link_rate = true;  // As --link-rate.
   size_t core_count = 0;
   // This fraction of the packets is up to jitter_ms late.
   double jitter_fraction = 0;
@@ -18,7 +19,7 @@ struct EnvironmentOptions {
   double stall_fraction = 0;
   double stall_ms = 1;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EnvironmentOptions, link_mbit_s, core_count, jitter_fraction, jitter_ms,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EnvironmentOptions, link_mbit_s, declares_link_rate, core_count, jitter_fraction, jitter_ms,
                                                 stall_fraction, stall_ms)
 
 // Cumulative, over all running servers and gateways.

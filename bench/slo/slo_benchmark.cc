@@ -213,12 +213,14 @@ class ScenarioRun {
     const size_t rack_count = fleet.at("racks");
     FEDPOOL_CHECK(generations_.size() % rack_count == 0, "server_count={} is no multiple of racks={}",
                   generations_.size(), rack_count);
+    const EnvironmentOptions environment = make_environment_options();
     return {
         .seed = seed,
         .rack_count = rack_count,
         .servers_per_rack = generations_.size() / rack_count,
         .gateway_count = rack_count,
         .write_cost = get_write_cost(),
+        .declared_link_bytes_per_second = environment.declares_link_rate ? environment.link_mbit_s * 1e6 / 8 : 0,
         .configure_server = [this](size_t server_index, server::ServerOptions& /*options*/, ServerHardware& hardware) {
           const json& generation = generations_.at(server_index);
           hardware = {.device_bytes = generation.at("capacity_mib").get<uint64_t>() * kMiB,

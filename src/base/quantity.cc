@@ -123,6 +123,15 @@ Result<uint64_t> parse_byte_rate(std::string_view text) {
   return scale_size(text, quantity, "a rate such as 24MiB/s or 2GB/s");
 }
 
+Result<uint64_t> parse_link_rate(std::string_view text) {
+  constexpr auto kUnits = std::to_array<Unit>({{"kbit", 1e3 / 8}, {"mbit", 1e6 / 8}, {"gbit", 1e9 / 8}, {"tbit", 1e12 / 8},
+  {"kbps", 1e3 / 8}, {"mbps", 1e6 / 8}, {"gbps", 1e9 / 8}, {"tbps", 1e12 / 8}});
+  Quantity quantity = split_quantity(text);
+  if (quantity.unit.ends_with("/s") || quantity.unit.ends_with("/sec")) quantity.unit.resize(quantity.unit.rfind('/'));
+  if (quantity.unit.ends_with("b")) return make_error(text, "is ambiguous (bits or bytes): use Mbit/s or Gbit/s");
+  return scale_to_integer(text, quantity, kUnits, "a link rate such as 250Mbit/s or 10Gbit/s");
+}
+
 Result<uint64_t> parse_count(std::string_view text) {
   const Quantity quantity = split_quantity(text);
   const auto scale_count = [&](const Quantity& candidate) {
@@ -161,6 +170,11 @@ std::string format_size(uint64_t byte_count) {
 }
 
 std::string format_byte_rate(double bytes_per_second) { return format_size(std::llround(bytes_per_second)) + "/s"; }
+
+std::string format_link_rate(double bytes_per_second) {
+  constexpr auto kUnits = std::to_array<Unit>({{"kbit/s", 1e3}, {"Mbit/s", 1e6}, {"Gbit/s", 1e9}});
+  return format_scaled(8 * bytes_per_second, kUnits);
+}
 
 std::string format_duration(Duration duration) {
   static constexpr auto kUnits =

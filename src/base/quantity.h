@@ -15,6 +15,8 @@ namespace fedpool {
 Result<uint64_t> parse_size(std::string_view text);
 // Parses a size per second, such as "24MiB/s". The "/s" is optional.
 Result<uint64_t> parse_byte_rate(std::string_view text);
+// Parses "10Gbit/s" or "250 Mbit", and returns bytes per second. "10Gb/s" is ambiguous.
+Result<uint64_t> parse_link_rate(std::string_view text);
 // Parses "6000", "6,000", "6k" or "1.5M".
 Result<uint64_t> parse_count(std::string_view text);
 // Parses "30" or "30%", from 0 to 100.
@@ -25,6 +27,7 @@ Result<Duration> parse_duration(std::string_view text);
 // These round to three significant digits: "1.5 GiB", "24 MiB/s", "700 us".
 std::string format_size(uint64_t byte_count);
 std::string format_byte_rate(double bytes_per_second);
+std::string format_link_rate(double bytes_per_second);  // "250 Mbit/s"
 std::string format_duration(Duration duration);
 // Returns the exact value with thousands separators: "18,000".
 std::string format_count(uint64_t count);

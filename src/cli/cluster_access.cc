@@ -5,8 +5,26 @@
 #include "base/log.h"
 #include "rpc/secret_file.h"
 #include "runtime/condition.h"
+#include "runtime/linux/shared_memory.h"
 
 namespace fedpool::cli {
+namespace {
+
+// The processes of one user in one network namespace share a link, whatever their --host.
+rpc::LinkOptions load_link_options(const Arguments& arguments) {
+  if (!arguments.contains("--link-rate")) return {};
+  rpc::LinkOptions options{.bytes_per_second = static_cast<double>(arguments.get_number("--link-rate"))};
+  const Result<HostMemoryPtr> memory = map_network_namespace_memory();
+  if (!memory.ok()) {
+    log_warning("--link-rate does not cover the other processes of this host: {}", get_message(memory.status()));
+    return options;
+  }
+  static_assert(rpc::LinkIdleTime::is_always_lock_free && sizeof(rpc::LinkIdleTime) == sizeof(uint64_t));
+  options.idle_time = {*memory, reinterpret_cast<rpc::LinkIdleTime*>((*memory)->data())};
+  return options;
+}
+
+}  // namespace
 
 Status require_join_addresses(const Arguments& arguments) {
   if (arguments.contains("--join")) return absl::OkStatus();
@@ -23,7 +41,8 @@ Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
   if (!secret.ok()) return secret.status();
   return rpc::EndpointOptions{.secret = *secret,
                               .encrypts_local_links = arguments.is_enabled("--encrypt-local-links"),
-                              .uses_unix_links = arguments.is_enabled("--unix-links")};
+                              .uses_unix_links = arguments.is_enabled("--unix-links"),
+.link = load_link_options(arguments)};
 }
 
 Task<> follow_secret_file(Runtime& runtime, std::string path, rpc::ClusterSecret secret, rpc::Endpoint* endpoint) {
@@ -46,6 +65,13 @@ Task<> follow_secret_file(Runtime& runtime, std::string path, rpc::ClusterSecret
     }
     if (endpoint != nullptr) endpoint->review_links();
   }
+}
+
+Parameter make_link_rate_parameter() {
+  return {.name = "--link-rate",
+          .type = ValueType::kLinkRate,
+          .help = "Rate of this host's network link, such as 10Gbit/s; give the same to all its servers and gateways [default: unlimited]",
+          .environment_variable = "FEDPOOL_LINK_RATE"};
 }
 
 Parameter make_busy_poll_parameter(std::string default_value) {

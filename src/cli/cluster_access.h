@@ -16,5 +16,6 @@ Task<> follow_secret_file(Runtime& runtime, std::string path, rpc::ClusterSecret
 
 // Returns --busy-poll, which servers and gateways share.
 Parameter make_busy_poll_parameter(std::string default_value);
+Parameter make_link_rate_parameter();
 
 }  // namespace fedpool::cli

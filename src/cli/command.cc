@@ -123,6 +123,8 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
       return make_positive_value(stripped, parse_size(stripped));
     case ValueType::kByteRate:
       return make_positive_value(stripped, parse_byte_rate(stripped));
+    case ValueType::kLinkRate:
+      return make_positive_value(stripped, parse_link_rate(stripped));
     case ValueType::kPercent: {
       const Result<uint32_t> percent = parse_percent(stripped);
       if (!percent.ok()) return percent.status();
@@ -155,6 +157,7 @@ std::string get_value_name(const Parameter& parameter) {
                                                             {ValueType::kPercent, "PERCENT"},
                                                             {ValueType::kSize, "SIZE"},
                                                             {ValueType::kByteRate, "RATE"},
+{ValueType::kLinkRate, "RATE"},
                                                             {ValueType::kDuration, "DURATION"},
                                                             {ValueType::kWriteCost, "FACTOR"}};
   return parameter.value_name.empty() ? kValueNames.at(parameter.type) : parameter.value_name;

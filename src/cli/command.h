@@ -29,6 +29,7 @@ enum class ValueType {
   kPercent,
   kSize,
   kByteRate,
+  kLinkRate,
   kDuration,
   kWriteCost,  // See market::parse_write_cost().
 };

@@ -273,6 +273,7 @@ Command make_gateway_run_command() {
                         "intervals below half of this; 0 saves CPU time",
                 .default_value = "2ms",
                 .allows_zero = true},
+               make_link_rate_parameter(),
                // Polling saves two wake-ups per request for clients with concurrent requests too. It is off
                // because it takes a core per busy volume from the tenants' host; turn it on if that host has
                // cores to spare (journal/polling.md).

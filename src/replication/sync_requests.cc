@@ -8,6 +8,7 @@
 #include "replication/epoch.h"
 #include "replication/owner_requests.h"
 #include "replication/wire.h"
+#include "rpc/link_shaper.h"
 
 namespace fedpool::replication {
 namespace {
@@ -156,6 +157,9 @@ Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_f
   if (!data.ok()) co_return data.status();
   co_await member.get_context().shaper.get_send_pacer().wait_for_turn(
       {std::move(link), data->data.size(), member.get_shaped_store().is_repair_urgent(), send_deadline});
+  static const bool off = getenv("FP_NO_C");
+  if (rpc::LinkShaper* shaper = member.get_context().endpoint.get_link_shaper(); shaper && !off)
+    co_await shaper->wait_for_turn(rpc::LinkShaper::kBackground);
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks, range.config_number() != 0));
   proto::FetchBlocksRequest::Response response;
   response.set_extents(encode_extents(data->extents));

@@ -41,6 +41,8 @@ struct PeerIdentity {
   bool is_gateway_api = false;
 };
 
+class LinkShaper;
+
 struct LinkVersion {
   SoftwareVersion peer;
   uint16_t protocol_version = 0;  // The highest that both sides support.
@@ -116,6 +118,9 @@ class Endpoint {
   [[nodiscard]] virtual KnownServers* get_known_servers() const { return nullptr; }
   // Returns the keys of EndpointOptions::secret.
   [[nodiscard]] virtual std::span<const SecretKey> get_keys() const { return {}; }
+
+  // Returns nullptr unless EndpointOptions::link declares a rate.
+  virtual LinkShaper* get_link_shaper() { return nullptr; }
 
   RoundTripEstimator& get_round_trip() { return round_trip_; }
 

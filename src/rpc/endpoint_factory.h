@@ -5,6 +5,7 @@
 
 #include "rpc/cluster_secret.h"
 #include "rpc/endpoint.h"
+#include "rpc/link_shaper.h"
 #include "runtime/runtime.h"
 
 namespace fedpool::rpc {
@@ -43,6 +44,7 @@ struct EndpointOptions {
   const AccessPolicy* access_policy = nullptr;
   // Unless nullptr, review_links() adds the peers of the open outgoing links. Must outlive the endpoint.
   KnownServers* known_servers = nullptr;
+  LinkOptions link;
   SoftwareVersion version = get_program_version();
 };
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "rpc/call_errors.h"
+#include "rpc/link_shaper.h"
 
 namespace fedpool::rpc {
 namespace {
@@ -20,11 +21,12 @@ Status make_message_size_error(size_t byte_count) {
 
 }  // namespace
 
-PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HandshakeRole role,
+PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, LinkShaper* shaper, HandshakeRole role,
                    Address peer_address, uint64_t link_id)
     : scheduler_(scheduler),
       owner_(owner),
       round_trip_(round_trip),
+      shaper_(shaper),
       role_(role),
       peer_address_(std::move(peer_address)),
       link_id_(link_id),
@@ -51,6 +53,7 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   }
   stream_ = std::move(result->stream);
   stream_->set_handler(*this);
+  if (shaper_ != nullptr && stream_->is_local()) shaper_ = nullptr;
   while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
   if (role_ == HandshakeRole::kClient) {
     const TimePoint now = scheduler_.get_time();
@@ -85,6 +88,7 @@ void PeerLink::write_frame(FrameType type, ByteSpan header, ByteSpan payload_pre
   const FramePrefix prefix{type, static_cast<uint32_t>(header.size()),
                            static_cast<uint32_t>(payload_prefix.size() + payload_suffix.size())};
   if (stream_) {
+    if (shaper_ != nullptr) shaper_->record_frame(sizeof(prefix) + prefix.header_bytes + prefix.payload_bytes);
     stream_->write_copy(get_object_bytes(prefix));
     if (!header.empty()) stream_->write_copy(header);
     if (!payload_prefix.empty()) stream_->write_copy(payload_prefix);

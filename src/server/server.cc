@@ -165,6 +165,7 @@ class StorageServer final : public Server {
                                                                   .encrypts_local_links = options_.encrypts_local_links,
                                                                   .uses_unix_links = options_.uses_unix_links,
                                                                   .access_policy = &access_policy_,
+.link = options_.link,
                                                                   .version = options_.version});
     FEDPOOL_RETURN_IF_ERROR(endpoint.status());
     endpoint_ = *std::move(endpoint);

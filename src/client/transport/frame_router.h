@@ -10,6 +10,7 @@
 #include "client/transport/peer_channel.h"
 #include "client/volume/pool_budget.h"
 #include "replication/wire.h"
+#include "rpc/link_shaper.h"
 #include "runtime/runtime.h"
 
 namespace fedpool::client {
@@ -45,6 +46,7 @@ class FrameRouter : private rpc::FrameHandler {
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   DelayProber& get_delay_prober() { return delay_prober_; }
   [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return endpoint_.get_round_trip(); }
+  [[nodiscard]] rpc::LinkShaper* get_link_shaper() const { return link_shaper_; }
   // The channel closes some time after its last reference is dropped. The router must outlive it.
   std::shared_ptr<PeerChannel> get_channel(const Address& address);
 
@@ -70,6 +72,7 @@ class FrameRouter : private rpc::FrameHandler {
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
+  rpc::LinkShaper* link_shaper_ = endpoint_.get_link_shaper();  // Null without a declared link rate.
   DelayProber delay_prober_{scheduler_};
   PeerChannel::LinkIndex link_index_;
   absl::flat_hash_map<Address, std::weak_ptr<PeerChannel>> channels_;

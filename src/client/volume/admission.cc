@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "shaper/write_cost.h"
+
 namespace fedpool::client {
 namespace {
 
@@ -48,8 +50,16 @@ std::optional<Task<>> Admission::run_stage() {
       }
       [[fallthrough]];
     case Stage::kBulkWindow:
-      stage_ = Stage::kDeadline;
+      stage_ = Stage::kLink;
       if ((request_.is_large || ticket_->is_above_budget) && !is_blocked()) return wait_for_bulk_window();
+      [[fallthrough]];
+    case Stage::kLink:
+      stage_ = Stage::kDeadline;
+      if (rpc::LinkShaper* const shaper = pool_.get_link_shaper(); shaper != nullptr && is_write() && !is_blocked()) {
+        static const bool off = getenv("FP_NO_B");
+        if (const TimePoint deadline = get_link_deadline(); !off && !shaper->has_turn(deadline))
+          return shaper->wait_for_turn(deadline);
+      }
       [[fallthrough]];
     case Stage::kDeadline:
       stage_ = Stage::kFinished;
@@ -85,6 +95,15 @@ Task<> Admission::wait_for_bulk_window() {
   } else {
     permit_ = co_await acquire_read_permit(pool_, session_, byte_count);
   }
+}
+
+// A request above the declared size gets more time, so that its pieces do not displace those of smaller requests.
+TimePoint Admission::get_link_deadline() const {
+  if (ticket_->is_above_budget) return rpc::LinkShaper::kBackground;
+  const proto::PoolTarget& target = pool_.get_layout().target();
+  const uint64_t size_factor =
+      request_.is_large ? divide_rounding_up(request_.payload_bytes, shaper::get_request_bytes(target.request_bytes())) : 1;
+  return request_.start_time + from_seconds(1e-6 * static_cast<double>(target.p99_us()) * static_cast<double>(size_factor));
 }
 
 void Admission::choose_deadline() {

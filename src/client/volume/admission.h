@@ -44,13 +44,15 @@ class Admission {
   [[nodiscard]] const RequestOptions& get_options() const { return options_; }
 
  private:
-  enum class Stage { kSession, kWriteQuorum, kBudget, kBulkWindow, kDeadline, kFinished };
+  enum class Stage { kSession, kWriteQuorum, kBudget, kBulkWindow, kLink, kDeadline, kFinished };
 
   std::optional<Task<>> run_stage();
   Task<> wait_for_session();
   Task<> wait_for_write_quorum();
   Task<> wait_for_budget();
   Task<> wait_for_bulk_window();
+  // Returns the position of the piece in the queue of the host's link.
+  [[nodiscard]] TimePoint get_link_deadline() const;
   // Sets the options, fails the piece, or returns it to kWriteQuorum.
   void choose_deadline();
   void release_queues();

@@ -62,6 +62,7 @@ class PoolSession {
   // A shard stalled then, and no write of any volume has succeeded since its detection.
   std::optional<TimePoint>& get_write_outage_time() { return write_outage_time_; }
   BulkWindow& get_bulk_window(bool is_write) { return is_write ? write_window_ : read_window_; }
+  [[nodiscard]] rpc::LinkShaper* get_link_shaper() const { return context_.gateway.router.get_link_shaper(); }
   TrafficReporter& get_reporter() { return reporter_; }
 
   void record_shard_units(uint32_t shard_index, double io_units) {

@@ -18,6 +18,8 @@ struct ClusterOptions {
   ServerHardware hardware;
   // The sizes in most tests assume a cost of 1. nullopt is the default of the product.
   std::optional<market::WriteCostSetting> write_cost = market::WriteCostSetting{1};
+  // If not 0, the servers of rack i and gateway i declare one host with this link rate. That does not limit the network.
+  double declared_link_bytes_per_second = 0;
   // Optional. Adjusts each server before it is created.
   std::function<void(size_t server_index, server::ServerOptions&, ServerHardware&)> configure_server;
 };
@@ -108,10 +110,12 @@ class SimulatedCluster {
   Result<Block> read_block(PoolId pool_id, uint64_t block_index, size_t gateway_index = 0);
 
  private:
+  rpc::LinkOptions get_link_options(const std::string& rack);
   Task<> initialize_cluster();
   void wait_for_servers(absl::FunctionRef<bool(const membership::Membership&)> is_ready);
 
   ClusterOptions options_;
+  std::map<std::string, std::shared_ptr<rpc::LinkIdleTime>> link_idle_time_by_rack_;
   Simulation simulation_;
   rpc::ClusterSecret secret_;
   std::vector<Address> join_addresses_;

@@ -5,16 +5,17 @@
 namespace fedpool::simulation {
 
 SimulatedGateway::SimulatedGateway(Simulation& simulation, std::string name, rpc::ClusterSecret secret,
-                                   std::vector<Address> join_addresses)
+                                   std::vector<Address> join_addresses, rpc::LinkOptions link)
     : process_(simulation.add_process(std::move(name))),
       secret_(std::move(secret)),
+      link_(std::move(link)),
       join_addresses_(std::move(join_addresses)) {}
 
 void SimulatedGateway::start() {
   FEDPOOL_CHECK(!catalog_, "gateway {} is already running", process_.get_name());
   if (process_.is_crashed()) process_.restart();
   endpoint_ =
-      rpc::create_endpoint(process_, {.secret = secret_, .identity = {.name = process_.get_name(), .is_gateway = true}})
+      rpc::create_endpoint(process_, {.secret = secret_, .identity = {.name = process_.get_name(), .is_gateway = true}, .link = link_})
           .value();
   join_addresses_ = next_join_addresses_;
   directory_.emplace(process_, *endpoint_, join_addresses_);

@@ -21,7 +21,7 @@ struct TenantConnection final : client::RequestOrigin {
 class SimulatedGateway {
  public:
   SimulatedGateway(Simulation& simulation, std::string name, rpc::ClusterSecret secret,
-                   std::vector<Address> join_addresses);
+                   std::vector<Address> join_addresses, rpc::LinkOptions link = {});
 
   void start();
   // Calls `callback` now, and after each later start().
@@ -63,6 +63,7 @@ class SimulatedGateway {
  private:
   SimulatedProcess& process_;
   rpc::ClusterSecret secret_;
+  rpc::LinkOptions link_;
   std::vector<Address> join_addresses_;
   std::vector<Address> next_join_addresses_ = join_addresses_;
   std::function<void()> start_callback_;

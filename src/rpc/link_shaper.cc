@@ -1,0 +1,91 @@
+#include "rpc/link_shaper.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstdlib>
+
+namespace fedpool::rpc {
+namespace {
+
+double X(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
+// Each segment of 1,448 bytes has 66 bytes of headers.
+const double kWireBytesPerByte = X("FP_WIRE", 1.05);
+constexpr Duration kPublicationTime = 20us;
+// A higher backlog shows that the link is faster than declared, or that TCP holds the bytes back.
+constexpr Duration kMaxBacklog = 20ms;
+// The limit of the backlog is the square of this, divided by the time until the deadline.
+const Duration kLimitScale = from_seconds(X("FP_SCALE", 5) / 1000);
+// Covers the lateness of a timer, so that background transfers can fill the link.
+const Duration kMinLimit = from_seconds(X("FP_MIN", 0.2) / 1000);
+const Duration kMaxLimit = from_seconds(X("FP_MAX", 4) / 1000);
+const Duration kPieceTime = from_seconds(X("FP_PIECE", 2) / 1000);
+constexpr Duration kMaxOverdueInterval = 10ms;
+constexpr Duration kMaxBackgroundInterval = 100ms;
+
+Duration get_backlog_limit(TimePoint deadline, TimePoint now) {
+  if (deadline <= now) return kMaxLimit;
+  if (deadline == LinkShaper::kBackground) return kMinLimit;
+  const double seconds = to_seconds(kLimitScale) * to_seconds(kLimitScale) / to_seconds(deadline - now);
+  return std::clamp(from_seconds(seconds), kMinLimit, kMaxLimit);
+}
+
+}  // namespace
+
+LinkShaper::LinkShaper(Scheduler& scheduler, LinkOptions options)
+    : scheduler_(scheduler),
+      host_clock_(options.host_clock != nullptr ? *options.host_clock : scheduler),
+      bytes_per_second_(options.bytes_per_second / kWireBytesPerByte),
+      idle_time_(options.idle_time ? std::move(options.idle_time) : std::make_shared<LinkIdleTime>()),
+      publication_bytes_(static_cast<size_t>(bytes_per_second_ * to_seconds(kPublicationTime))),
+      timer_(scheduler, [this] { start_next_transfer(); }) {}
+
+void LinkShaper::publish_bytes() {
+  const Duration send_time = from_seconds(static_cast<double>(std::exchange(unpublished_bytes_, 0)) / bytes_per_second_);
+  const TimePoint now = host_clock_.get_time();
+  const TimePoint max_time = now + kMaxBacklog;
+  TimePoint idle_time = idle_time_->load(std::memory_order_relaxed);
+  while (!idle_time_->compare_exchange_weak(idle_time, std::min(std::clamp(idle_time, now, max_time) + send_time, max_time),
+                                            std::memory_order_relaxed)) {
+  }
+}
+
+Duration LinkShaper::get_backlog() const {
+  const TimePoint now = host_clock_.get_time();
+  return std::clamp(idle_time_->load(std::memory_order_relaxed), now, now + kMaxBacklog) - now;
+}
+
+bool LinkShaper::has_turn(TimePoint deadline) const {
+  if (!transfers_.empty() && transfers_.begin()->deadline <= deadline) return false;
+  const Duration backlog = get_backlog();
+  return backlog <= kMinLimit || backlog <= get_backlog_limit(deadline, scheduler_.get_time());
+}
+
+Task<> LinkShaper::wait_for_turn(TimePoint deadline) {
+  if (has_turn(deadline)) co_return;
+  if (transfers_.empty()) progress_time_ = scheduler_.get_time();
+  WaitingTransfer transfer{{}, deadline, Condition(scheduler_)};
+  if (transfers_.insert(transfer) == transfers_.begin()) timer_.post();
+  co_await transfer.started.wait();
+}
+
+void LinkShaper::start_next_transfer() {
+  if (transfers_.empty()) return;
+  WaitingTransfer& transfer = *transfers_.begin();
+  const TimePoint now = scheduler_.get_time();
+  const TimePoint latest_time = transfer.deadline == kBackground
+                                    ? progress_time_ + kMaxBackgroundInterval
+                                    : std::max(transfer.deadline, progress_time_ + kMaxOverdueInterval);
+  const Duration excess = get_backlog() - get_backlog_limit(transfer.deadline, now);
+  if (excess > 0s && now < latest_time) return timer_.start_at(std::min(now + excess, latest_time));
+  progress_time_ = now;
+  transfer.unlink();
+  transfer.started.notify_one();
+  timer_.post();  // Runs after the transfer has sent its frames.
+}
+
+uint64_t LinkShaper::get_piece_bytes(uint32_t copy_count) const {
+  const auto byte_count = static_cast<uint64_t>(bytes_per_second_ * to_seconds(kPieceTime));
+  return std::max<uint64_t>(kIoUnitBytes, std::bit_floor(byte_count / std::max(copy_count, 1U)));
+}
+
+}  // namespace fedpool::rpc

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <boost/intrusive/set.hpp>
+#include <memory>
+
+#include "base/task.h"
+#include "runtime/condition.h"
+
+namespace fedpool::rpc {
+
+// When a host's link will have sent all that its processes have passed to the kernel. Any value is harmless.
+using LinkIdleTime = std::atomic<TimePoint>;
+
+struct LinkOptions {
+  double bytes_per_second = 0;  // Of the host's link, in each direction. 0 if it is not declared.
+  // Shared by the processes and threads that use the link. Null: this endpoint is its only user.
+  std::shared_ptr<LinkIdleTime> idle_time;
+  // The clock of `idle_time`, which must outlive the endpoint. Null: that of the endpoint.
+  const Scheduler* host_clock = nullptr;
+};
+
+// Keeps the queue of a host's outgoing link short, so that transfers wait here, where they have an order.
+//
+// Every endpoint of the host adds what it sends to one LinkIdleTime, which gives the link's backlog. A transfer starts
+// when the backlog is within a limit that rises as its deadline approaches. A falling backlog reaches the highest limit
+// first, so the earliest deadline goes first across processes too, without a shared queue or a lock. A transfer without
+// a deadline has the lowest limit. See journal/link-rates.md.
+class LinkShaper {
+ public:
+  // The deadline of repair and of requests above the budget.
+  static constexpr TimePoint kBackground = TimePoint::max();
+
+  // Requires a positive options.bytes_per_second.
+  LinkShaper(Scheduler& scheduler, LinkOptions options);
+
+  // Call for each frame that leaves the host.
+  void record_frame(size_t byte_count) {
+    unpublished_bytes_ += byte_count + kFrameOverheadBytes;
+    if (unpublished_bytes_ >= publication_bytes_) publish_bytes();
+  }
+  // Returns how long a frame that is sent now waits for the link.
+  [[nodiscard]] Duration get_backlog() const;
+  // Whether a transfer may start at once.
+  [[nodiscard]] bool has_turn(TimePoint deadline) const;
+  // The caller should send its frames before it next suspends, because the following transfer then gets its turn.
+  // While others overload the link, overdue and background transfers still start at a low rate.
+  Task<> wait_for_turn(TimePoint deadline);
+  // Returns a power of two, at least kIoUnitBytes: the size of a transfer whose `copy_count` copies delay others little.
+  [[nodiscard]] uint64_t get_piece_bytes(uint32_t copy_count) const;
+
+ private:
+  // The headers of TLS, TCP, IP and Ethernet, and the acknowledgments of a frame in the other direction.
+  static constexpr size_t kFrameOverheadBytes = 128;
+
+  struct WaitingTransfer : TimerSetHook {
+    TimePoint deadline;
+    Condition started;
+    friend bool operator<(const WaitingTransfer& left, const WaitingTransfer& right) {
+      return left.deadline < right.deadline;
+    }
+  };
+
+  void publish_bytes();
+  void start_next_transfer();
+
+  Scheduler& scheduler_;
+  const Scheduler& host_clock_;
+  double bytes_per_second_;
+  std::shared_ptr<LinkIdleTime> idle_time_;
+  size_t publication_bytes_;  // Batches the writes to idle_time_, which other cores read.
+  size_t unpublished_bytes_ = 0;
+  boost::intrusive::multiset<WaitingTransfer, boost::intrusive::constant_time_size<false>> transfers_;
+  TimePoint progress_time_;  // When a transfer last left the queue, or entered the empty one.
+  Timer timer_;
+};
+
+}  // namespace fedpool::rpc

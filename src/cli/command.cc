@@ -8,6 +8,7 @@
 #include "base/export_name.h"
 #include "base/names.h"
 #include "base/quantity.h"
+#include "market/link_share.h"
 #include "market/write_cost_setting.h"
 #include "vhost/attachment.h"
 
@@ -123,8 +124,12 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
       return make_positive_value(stripped, parse_size(stripped));
     case ValueType::kByteRate:
       return make_positive_value(stripped, parse_byte_rate(stripped));
-    case ValueType::kLinkRate:
-      return make_positive_value(stripped, parse_link_rate(stripped));
+    case ValueType::kLinkRate: {
+      const Result<uint64_t> rate = parse_link_rate(stripped);
+      if (rate.ok() && *rate < market::kMinLinkRate)
+        return make_value_error(stripped, "is below " + format_link_rate(market::kMinLinkRate));
+      return make_positive_value(stripped, rate);
+    }
     case ValueType::kPercent: {
       const Result<uint32_t> percent = parse_percent(stripped);
       if (!percent.ok()) return percent.status();

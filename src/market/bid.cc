@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "market/iops_rounding.h"
+#include "market/link_share.h"
 #include "shaper/write_cost.h"
 
 namespace fedpool::market {
@@ -30,6 +31,8 @@ constexpr double kBorrowingPrice = 100;
 
 // The network, the gateway and NBD.
 constexpr Duration kPathLatency = 500us;
+// The copies of a write pass their gateway's link one after another.
+constexpr double kSerialCopyCount = 3;
 // Gateways steer reads away from a busy replica, so only this part of the granted reads adds to its queue.
 constexpr double kUnsteeredReadFraction = 0.25;
 constexpr double kP99LateFraction = 0.01;
@@ -126,6 +129,7 @@ void apply_grant(proto::Bid& bid, const proto::Grant& grant, int sign) {
   }
   bid.set_granted_bytes(bid.granted_bytes() + sign * grant.capacity_bytes());
   bid.set_granted_iops(std::max(0.0, bid.granted_iops() + sign * load.iops()));
+  bid.set_granted_link_rate(std::max(0.0, bid.granted_link_rate() + sign * get_link_demand(grant)));
   add_latency_load(bid, load, sign);
 }
 
@@ -195,7 +199,9 @@ Duration predict_latency(const proto::Bid& bid, const LatencyClass& added, const
 bool meets_latency(const proto::Bid& bid, const LatencyClass& added, const LatencyClass& tenant, uint64_t p99_us,
                    bool ignores_tail) {
   const double late_fraction = ignores_tail ? kP99LateFraction : kWindowLateFractions.at(tenant.tail_class());
-  return predict_latency(bid, added, {p99_us, late_fraction, get_request_units(tenant)}) <= p99_us * 1us;
+  const double link_bytes = kSerialCopyCount * get_request_units(tenant) * kIoUnitBytes;
+  const Duration link_time = ignores_tail || bid.link_rate() == 0 ? 0s : from_seconds(link_bytes / bid.link_rate());
+  return predict_latency(bid, added, {p99_us, late_fraction, get_request_units(tenant)}) <= p99_us * 1us - link_time;
 }
 
 bool meets_own_latency(const proto::Bid& bid, const proto::Grant& grant, bool ignores_tail) {
@@ -259,6 +265,8 @@ std::string_view describe_rejection(Rejection rejection) {
       return "short of capacity";
     case Rejection::kIops:
       return "short of IOPS";
+    case Rejection::kLink:
+      return "short of link rate";
     case Rejection::kLatency:
       return "unable to keep the p99 latency";
     case Rejection::kStaleBid:
@@ -289,8 +297,9 @@ bool is_valid_bid(const proto::Bid& bid) {
     if (!proto::TailClass_IsValid(load.tail_class()) || load.size_shift() >= 64) return false;
     load_sum += load.iops() + load.write_iops();
   }
+  load_sum += bid.link_rate() + bid.sellable_link_rate() + bid.granted_link_rate();
   for (const auto& load : bid.standby_loads()) load_sum += load.write_iops();
-  return std::isfinite(load_sum) && bid.overhead_iops() >= 0 && shaper::is_valid_surcharge(bid.write_surcharge()) &&
+  return std::isfinite(load_sum) && bid.overhead_iops() >= 0 && (bid.link_rate() == 0 || bid.link_rate() >= kMinLinkRate) && shaper::is_valid_surcharge(bid.write_surcharge()) &&
          bid.sellable_bytes() > 0 && bid.granted_bytes() <= kMaxCapacityBytes && bid.sellable_iops() > 0 &&
          bid.sellable_iops() <= bid.device_iops() && bid.device_latency_us() <= kMaxP99Microseconds;
 }
@@ -356,6 +365,10 @@ bool has_metadata_space(const proto::Bid& bid, uint64_t byte_count, proto::Grant
              (priority == proto::GRANT_PRIORITY_REPAIR ? bid.repair_metadata_bytes() : bid.unsold_metadata_bytes());
 }
 
+bool is_link_admissible(const proto::Bid& bid, const proto::Grant& grant) {
+  return shaper::is_overselling(bid.write_surcharge()) || fits_link(bid, grant);
+}
+
 Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority,
                           HeldMetadata held) {
   const bool is_repair = priority == proto::GRANT_PRIORITY_REPAIR;
@@ -372,6 +385,7 @@ Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, prot
     return Rejection::kIops;
   }
   if (is_repair) return Rejection::kNone;
+  if (!is_link_admissible(bid, grant)) return Rejection::kLink;
   if (bid.is_repair_pending()) return Rejection::kRepairPending;
   if (grant.max_utilization() > 0 && get_utilization(bid, grant) > grant.max_utilization()) return Rejection::kStaleBid;
   return meets_latency_targets(bid, grant) ? Rejection::kNone : Rejection::kLatency;
@@ -417,7 +431,7 @@ double get_latency_iops_limit(const proto::Bid& bid, proto::Grant grant) {
   for (int index = 1; index <= kBisectionCount; ++index) {
     grant.set_iops(limit + std::ldexp(bid.device_iops(), -index));
     grant.set_write_iops(write_fraction * grant.iops());
-    if (meets_own_latency(bid, grant, shaper::is_overselling(bid.write_surcharge()))) limit = grant.iops();
+    if (is_link_admissible(bid, grant) && meets_own_latency(bid, grant, shaper::is_overselling(bid.write_surcharge()))) limit = grant.iops();
   }
   grant.set_iops(limit);
   grant.set_write_iops(write_fraction * limit);
@@ -436,7 +450,7 @@ double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
 double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
   const double price =
       grant.is_standby() ? compute_standby_price(bid, grant) : compute_replica_price(bid, grant, iops_per_byte);
-  return price + compute_large_request_price(bid, grant) + (meets_latency_targets(bid, grant) ? 0 : kLatencyRiskPrice) +
+  return price + compute_large_request_price(bid, grant) + (is_link_admissible(bid, grant) && meets_latency_targets(bid, grant) ? 0 : kLatencyRiskPrice) +
          (bid.is_slow() ? kSlowDevicePrice : 0);
 }
 

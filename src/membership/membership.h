@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -46,6 +48,8 @@ class Membership {
 
   // Returns the newest identity of each name in the local view, alive or not.
   [[nodiscard]] virtual std::vector<proto::ServerRecord> list_known_servers() const = 0;
+  // Calls `visit` for each other server of this one's rack that is not down.
+  virtual void visit_rack_peers(absl::FunctionRef<void(const proto::ServerRecord&)> /*visit*/) const {}
   // Both search the local view only. Of several identities with one name, the newest is returned.
   [[nodiscard]] virtual std::optional<proto::ServerRecord> find_server(ServerId server_id) const = 0;
   [[nodiscard]] virtual std::optional<proto::ServerRecord> find_server_by_name(std::string_view name) const = 0;

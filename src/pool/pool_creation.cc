@@ -148,7 +148,11 @@ ResponseTask<proto::StartPoolRequest> start_pool(const ServerContext& server, pr
 
   proto::StartPoolRequest::Response response;
   response.mutable_response()->set_shard_count(state.get_shards().size());
-  if (placement->late_replica_count > 0) {
+  if (placement->link_excess_count > 0) {
+    response.mutable_response()->set_warning(fmt::format(
+        "the declared links may not carry the pool's --iops: only a --write-cost of 1 admits {} of its replicas",
+        format_count(placement->link_excess_count)));
+  } else if (placement->late_replica_count > 0) {
     response.mutable_response()->set_warning(fmt::format(
         "the pool may miss its p99 in some 10 s windows: only a --write-cost of 1 admits {} of its replicas",
         format_count(placement->late_replica_count)));

@@ -88,7 +88,7 @@ class IndexTester {
     ExtentSummary summary;
     for (uint64_t index = range.begin; index < range.end; ++index) {
       if (model_[index].version > after) expected[index] = model_[index];
-      summary += ExtentSummary::from_extent({{index, index + 1}, model_[index].version});
+      summary += ExtentSummary::from_extent({{index, index + 1}, model_[index].version, model_[index].address});
     }
     std::vector<Block> actual(model_.size());
     const auto store_blocks = [&](const StoredExtent& extent) {
@@ -102,7 +102,8 @@ class IndexTester {
       return view.leaf->visit_extents(view.blocks.intersect(range), after, store_blocks);
     });
     ASSERT_TRUE(actual == expected);
-    ASSERT_EQ(get_leaves().get_digest(range), summary.digest);
+    ASSERT_EQ(get_leaves().compute_summary(range).digest, summary.digest);
+    ASSERT_EQ(get_leaves().compute_summary(range).data_block_count, summary.data_block_count);
   }
 
   const uint64_t epoch_count_;

@@ -11,7 +11,7 @@ namespace fedpool::traffic {
 class PoolTraffic {
  public:
   PoolTraffic(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, const BudgetRegistry& budgets,
-              PoolId pool_id, TrafficReporter::Sender send_report);
+              GatewayStages stages, PoolId pool_id, TrafficReporter::Sender send_report);
 
   // `layout` must be the newest that is known.
   void apply_layout(const proto::PoolLayout& layout);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "base/log.h"
 #include "pool/state/slo_history.h"
@@ -42,9 +43,10 @@ void PendingRequest::record_result(const Status& status) {
   tracker.record_request(*this, status);
 }
 
-RequestTracker::RequestTracker(Runtime& runtime, const rpc::RoundTripEstimator& round_trip,
+RequestTracker::RequestTracker(Runtime& runtime, const rpc::RoundTripEstimator& round_trip, GatewayStages stages,
                                TrafficReporter::Sender send_report)
     : runtime_(runtime),
+      gateway_stages_(std::move(stages)),
       reporter_(runtime, round_trip, std::move(send_report),
                 std::bind_front(&RequestTracker::sample_pending_requests, this)) {}
 
@@ -54,9 +56,12 @@ void RequestTracker::apply_layout(const proto::PoolLayout& layout) {
   reporter_.set_target_p99(target_p99_);
 }
 
-void RequestTracker::record_request(const PendingRequest& request, const Status& status) {
+void RequestTracker::record_request(PendingRequest& request, const Status& status) {
   const TimePoint now = runtime_.get_time();
-  reporter_.record_request({request.is_write(), request.io_units, request.get_latency(), request.is_within_budget(),
+  const Duration latency = request.get_latency();
+  request.path.set_latency(latency);
+  stages_.add_request(request.is_write(), latency, request.path.times);
+  reporter_.record_request({request.is_write(), request.io_units, latency, request.is_within_budget(),
                             !status.ok() && !absl::IsNotFound(status)});
   if (status.ok() || now < next_error_log_time_) return;
   next_error_log_time_ = now + kErrorLogInterval;
@@ -79,6 +84,7 @@ void RequestTracker::check_pending_requests() {
 }
 
 bool RequestTracker::sample_pending_requests(TrafficMeter& meter) {
+  gateway_stages_.add_histogram(pool_name_, std::exchange(stages_, {}), runtime_.get_time());
   for (const PendingRequest& request : pending_requests_) {
     if (runtime_.get_time() < request.start_time + kMinPendingAge) break;
     if (request.get_latency() >= kMinPendingAge) meter.record_pending_request(request.io_units, request.get_latency());

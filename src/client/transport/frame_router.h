@@ -12,6 +12,7 @@
 #include "rpc/link_shaper.h"
 #include "runtime/runtime.h"
 #include "traffic/pool_budget.h"
+#include "traffic/stage_totals.h"
 
 namespace fedpool::client {
 
@@ -92,6 +93,7 @@ struct GatewayContext {
   rpc::Endpoint& endpoint;
   FrameRouter router;
   traffic::BudgetRegistry budgets;
+  traffic::GatewayStages stages;
   uint64_t gateway_id = runtime.get_random().draw_id<uint64_t>();
   uint64_t fence_count = 0;
   // By gateway_id: when this gateway last deposed another one that had not handed over in time.

@@ -8,6 +8,7 @@
 #include "rpc/endpoint_factory.h"
 #include "simulation/cluster/vhost_connection.h"
 #include "simulation/runtime/simulation.h"
+#include "traffic/stage_totals.h"
 
 namespace fedpool::simulation {
 
@@ -57,6 +58,7 @@ class SimulatedGateway {
   // Takes effect at the next start().
   void add_join_address(Address address) { next_join_addresses_.push_back(std::move(address)); }
   client::VolumeCatalog& get_catalog() { return *catalog_; }
+  [[nodiscard]] const traffic::GatewayStages& get_stages() const { return stages_; }
   // For tenant code that runs on this host.
   TaskScope& get_tasks() { return tasks_; }
 
@@ -68,6 +70,7 @@ class SimulatedGateway {
   std::vector<Address> next_join_addresses_ = join_addresses_;
   std::function<void()> start_callback_;
   TenantConnection connection_;
+  traffic::GatewayStages stages_;
   std::unique_ptr<rpc::Endpoint> endpoint_;
   std::optional<directory::DirectoryClient> directory_;
   std::unique_ptr<client::VolumeCatalog> catalog_;

@@ -34,6 +34,7 @@ Duration get_backlog_limit(TimePoint deadline, TimePoint now) {
 LinkShaper::LinkShaper(Scheduler& scheduler, LinkOptions options)
     : scheduler_(scheduler),
       host_clock_(options.host_clock != nullptr ? *options.host_clock : scheduler),
+      counts_local_streams_(options.counts_local_streams),
       bytes_per_second_(options.bytes_per_second / kWireBytesPerByte),
       idle_time_(options.idle_time ? std::move(options.idle_time) : std::make_shared<LinkIdleTime>()),
       publication_bytes_(static_cast<size_t>(bytes_per_second_ * to_seconds(kPublicationTime))),

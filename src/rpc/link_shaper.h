@@ -18,6 +18,8 @@ struct LinkOptions {
   std::shared_ptr<LinkIdleTime> idle_time;
   // The clock of `idle_time`, which must outlive the endpoint. Null: that of the endpoint.
   const Scheduler* host_clock = nullptr;
+  // Also counts the connections that are Stream::is_local(). For the simulator, which reports that to avoid TLS.
+  bool counts_local_streams = false;
 };
 
 // Keeps the queue of a host's outgoing link short, so that transfers wait here, where they have an order.
@@ -34,6 +36,7 @@ class LinkShaper {
   // Requires a positive options.bytes_per_second.
   LinkShaper(Scheduler& scheduler, LinkOptions options);
 
+  [[nodiscard]] bool counts_local_streams() const { return counts_local_streams_; }
   // Call for each frame that leaves the host.
   void record_frame(size_t byte_count) {
     unpublished_bytes_ += byte_count + kFrameOverheadBytes;
@@ -66,6 +69,7 @@ class LinkShaper {
 
   Scheduler& scheduler_;
   const Scheduler& host_clock_;
+  bool counts_local_streams_;
   double bytes_per_second_;
   std::shared_ptr<LinkIdleTime> idle_time_;
   size_t publication_bytes_;  // Batches the writes to idle_time_, which other cores read.

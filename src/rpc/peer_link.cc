@@ -53,7 +53,7 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   }
   stream_ = std::move(result->stream);
   stream_->set_handler(*this);
-  if (shaper_ != nullptr && stream_->is_local()) shaper_ = nullptr;
+  if (shaper_ != nullptr && !shaper_->counts_local_streams() && stream_->is_local()) shaper_ = nullptr;
   while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
   if (role_ == HandshakeRole::kClient) {
     const TimePoint now = scheduler_.get_time();

@@ -108,8 +108,8 @@ TimePoint Admission::get_link_deadline() const {
   if (ticket_->is_above_budget) return rpc::LinkShaper::kBackground;
   const proto::PoolTarget& target = pool_.get_layout().target();
   const uint64_t size_factor =
-      request_.is_large ? divide_rounding_up(request_.payload_bytes, shaper::get_request_bytes(target.request_bytes())) : 1;
-  return request_.start_time + from_seconds(1e-6 * static_cast<double>(target.p99_us()) * static_cast<double>(size_factor));
+      request_.is_large ? divide_rounding_up(request_.pending.payload_bytes, shaper::get_request_bytes(target.request_bytes())) : 1;
+  return request_.pending.start_time + from_seconds(1e-6 * static_cast<double>(target.p99_us()) * static_cast<double>(size_factor));
 }
 
 void Admission::choose_deadline() {

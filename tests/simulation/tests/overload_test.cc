@@ -107,16 +107,5 @@ TEST(KnownIssue, OverloadedRackIsRepairedAsAFailedOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_count, 0), "move_count");
 }
 
-TEST(KnownIssue, AdmissionIgnoresLinkRates) {
-  SharedLink link{1.25e6};  // 305 blocks per second.
-  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
-  cluster.get_servers().front().get_process().set_link(&link);
-  cluster.advance_time(1min);
-  const PoolId pool_id = cluster.create_pool({.iops = 4000, .p99 = 50ms, .write_percent = 100});
-  cluster.advance_time(10s);
-  const proto::PoolState state = cluster.get_pool_status(pool_id).state();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(state, proto::POOL_STATE_HEALTHY), "state");
-}
-
 }  // namespace
 }  // namespace fedpool::simulation

@@ -19,8 +19,8 @@ rpc::LinkOptions load_link_options(const Arguments& arguments) {
     log_warning("--link-rate does not cover the other processes of this host: {}", get_message(memory.status()));
     return options;
   }
-  static_assert(rpc::LinkIdleTime::is_always_lock_free && sizeof(rpc::LinkIdleTime) == sizeof(uint64_t));
-  options.idle_time = {*memory, reinterpret_cast<rpc::LinkIdleTime*>((*memory)->data())};
+  static_assert(std::atomic<TimePoint>::is_always_lock_free && sizeof(rpc::LinkIdleTimes) <= sizeof(HostMemory));
+  options.idle_times = {*memory, reinterpret_cast<rpc::LinkIdleTimes*>((*memory)->data())};
   return options;
 }
 

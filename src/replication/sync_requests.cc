@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kListTimeout = 2s;
 // Includes the wait in the source's repair queue.
 constexpr Duration kFetchTimeout = 5s;
+constexpr Duration kUrgentLinkDelay = 100ms;
 
 Status check_range(const Member& member, const proto::SyncRange& range, uint64_t max_block_count,
                    bool needs_config = true) {
@@ -35,6 +36,12 @@ Status check_range(const Member& member, const proto::SyncRange& range, uint64_t
   }
   if (member.is_deleted(VolumeId{range.volume_id()})) return absl::NotFoundError("the volume is deleted");
   return absl::OkStatus();
+}
+
+// A catch-up, or a shard with one copy left, precedes other repairs on a host's link.
+TimePoint get_link_deadline(Member& member, TimePoint normal_deadline) {
+  if (!member.get_shaped_store().is_repair_urgent()) return normal_deadline;
+  return std::min(normal_deadline, member.get_context().runtime.get_time() + kUrgentLinkDelay);
 }
 
 Version get_first_skipped(const proto::SyncRange& range) {
@@ -158,8 +165,8 @@ Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_f
   co_await member.get_context().shaper.get_send_pacer().wait_for_turn(
       {std::move(link), data->data.size(), member.get_shaped_store().is_repair_urgent(), send_deadline});
   static const bool off = getenv("FP_NO_C");
-  if (rpc::LinkShaper* shaper = member.get_context().endpoint.get_link_shaper(); shaper && !off)
-    co_await shaper->wait_for_turn(rpc::LinkShaper::kBackground);
+  if (rpc::HostLink* host_link = member.get_context().endpoint.get_host_link(); host_link && !off)
+    co_await host_link->outgoing.wait_for_turn(get_link_deadline(member, send_deadline));
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks, range.config_number() != 0));
   proto::FetchBlocksRequest::Response response;
   response.set_extents(encode_extents(data->extents));
@@ -237,6 +244,11 @@ Task<Result<store::BlockData>> PeerMembers::fetch_blocks(Member& receiver, size_
   co_await receiver.get_context().shaper.get_receive_pacer().wait_for_turn(
       {endpoint_.get_link(get_address(member_index)), blocks.size() * kBlockBytes,
        receiver.get_shaped_store().is_repair_urgent()});
+  static const bool off = getenv("FP_NO_D");
+  if (rpc::HostLink* host_link = endpoint_.get_host_link(); host_link && !off) {
+    co_await host_link->incoming.wait_for_turn(get_link_deadline(receiver, rpc::LinkShaper::kBackground));
+    host_link->incoming.record_frame(blocks.size() * kBlockBytes);
+  }
   const auto response = co_await endpoint_.call_for_data(get_address(member_index), request, kFetchTimeout);
   if (!response.ok()) co_return response.status();
   const std::optional<ExtentList> extents = decode_extents(to_bytes(response->message.extents()));

@@ -41,7 +41,7 @@ struct PeerIdentity {
   bool is_gateway_api = false;
 };
 
-class LinkShaper;
+struct HostLink;
 
 struct LinkVersion {
   SoftwareVersion peer;
@@ -120,7 +120,7 @@ class Endpoint {
   [[nodiscard]] virtual std::span<const SecretKey> get_keys() const { return {}; }
 
   // Returns nullptr unless EndpointOptions::link declares a rate.
-  virtual LinkShaper* get_link_shaper() { return nullptr; }
+  virtual HostLink* get_host_link() { return nullptr; }
 
   RoundTripEstimator& get_round_trip() { return round_trip_; }
 

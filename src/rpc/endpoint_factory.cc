@@ -33,7 +33,7 @@ Address get_unix_address(const Address& address) { return "abstract:fedpool/" + 
 class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
  public:
   NetworkEndpoint(Runtime& runtime, EndpointOptions options) : runtime_(runtime), options_(std::move(options)) {
-    if (options_.link.bytes_per_second > 0) link_shaper_.emplace(runtime, options_.link);
+    if (options_.link.bytes_per_second > 0) host_link_.emplace(runtime, options_.link);
   }
 
   ~NetworkEndpoint() override {
@@ -53,7 +53,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   }
   void set_frame_handler(FrameHandler* handler) override { frame_handler_ = handler; }
 
-  LinkShaper* get_link_shaper() override { return link_shaper_ ? &*link_shaper_ : nullptr; }
+  HostLink* get_host_link() override { return host_link_ ? &*host_link_ : nullptr; }
   KnownServers* get_known_servers() const override { return options_.known_servers; }
   std::span<const SecretKey> get_keys() const override { return options_.secret.get_keys(); }
 
@@ -132,7 +132,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     const uint64_t link_id = ++last_link_id_;
     Owner& owner = *this;
     return *(links_[link_id] =
-                 std::make_shared<PeerLink>(runtime_, owner, get_round_trip(), get_link_shaper(), role, peer_address, link_id));
+                 std::make_shared<PeerLink>(runtime_, owner, get_round_trip(), get_host_link(), role, peer_address, link_id));
   }
 
   PeerLink& start_outgoing_link(const Address& address, Duration delay,
@@ -275,7 +275,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
 
   Runtime& runtime_;
   EndpointOptions options_;
-  std::optional<LinkShaper> link_shaper_;
+  std::optional<HostLink> host_link_;
   FrameHandler* frame_handler_ = nullptr;
   MethodTable methods_;
   uint64_t last_link_id_ = 0;

@@ -10,6 +10,9 @@ namespace {
 double X(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
 // Each segment of 1,448 bytes has 66 bytes of headers.
 const double kWireBytesPerByte = X("FP_WIRE", 1.05);
+// Other hosts' frames have no order on the incoming link, and a response arrives some time after its turn. So transfers
+// fill only this fraction of it.
+const double kIncomingFraction = X("FP_IN", 0.75);
 constexpr Duration kPublicationTime = 20us;
 // A higher backlog shows that the link is faster than declared, or that TCP holds the bytes back.
 constexpr Duration kMaxBacklog = 20ms;
@@ -29,14 +32,19 @@ Duration get_backlog_limit(TimePoint deadline, TimePoint now) {
   return std::clamp(from_seconds(seconds), kMinLimit, kMaxLimit);
 }
 
+LinkOptions fill_defaults(Scheduler& scheduler, LinkOptions options) {
+  if (!options.idle_times) options.idle_times = std::make_shared<LinkIdleTimes>();
+  if (options.host_clock == nullptr) options.host_clock = &scheduler;
+  return options;
+}
+
 }  // namespace
 
-LinkShaper::LinkShaper(Scheduler& scheduler, LinkOptions options)
+LinkShaper::LinkShaper(Scheduler& scheduler, const Scheduler& host_clock, std::atomic<TimePoint>& idle_time, double bytes_per_second)
     : scheduler_(scheduler),
-      host_clock_(options.host_clock != nullptr ? *options.host_clock : scheduler),
-      counts_local_streams_(options.counts_local_streams),
-      bytes_per_second_(options.bytes_per_second / kWireBytesPerByte),
-      idle_time_(options.idle_time ? std::move(options.idle_time) : std::make_shared<LinkIdleTime>()),
+      host_clock_(host_clock),
+      bytes_per_second_(bytes_per_second / kWireBytesPerByte),
+      idle_time_(idle_time),
       publication_bytes_(static_cast<size_t>(bytes_per_second_ * to_seconds(kPublicationTime))),
       timer_(scheduler, [this] { start_next_transfer(); }) {}
 
@@ -44,15 +52,15 @@ void LinkShaper::publish_bytes() {
   const Duration send_time = from_seconds(static_cast<double>(std::exchange(unpublished_bytes_, 0)) / bytes_per_second_);
   const TimePoint now = host_clock_.get_time();
   const TimePoint max_time = now + kMaxBacklog;
-  TimePoint idle_time = idle_time_->load(std::memory_order_relaxed);
-  while (!idle_time_->compare_exchange_weak(idle_time, std::min(std::clamp(idle_time, now, max_time) + send_time, max_time),
+  TimePoint idle_time = idle_time_.load(std::memory_order_relaxed);
+  while (!idle_time_.compare_exchange_weak(idle_time, std::min(std::clamp(idle_time, now, max_time) + send_time, max_time),
                                             std::memory_order_relaxed)) {
   }
 }
 
 Duration LinkShaper::get_backlog() const {
   const TimePoint now = host_clock_.get_time();
-  return std::clamp(idle_time_->load(std::memory_order_relaxed), now, now + kMaxBacklog) - now;
+  return std::clamp(idle_time_.load(std::memory_order_relaxed), now, now + kMaxBacklog) - now;
 }
 
 bool LinkShaper::has_turn(TimePoint deadline) const {
@@ -88,5 +96,10 @@ uint64_t LinkShaper::get_piece_bytes(uint32_t copy_count) const {
   const auto byte_count = static_cast<uint64_t>(bytes_per_second_ * to_seconds(kPieceTime));
   return std::max<uint64_t>(kIoUnitBytes, std::bit_floor(byte_count / std::max(copy_count, 1U)));
 }
+
+HostLink::HostLink(Scheduler& scheduler, LinkOptions link_options)
+    : options(fill_defaults(scheduler, std::move(link_options))),
+      outgoing(scheduler, *options.host_clock, options.idle_times->outgoing, options.bytes_per_second),
+      incoming(scheduler, *options.host_clock, options.idle_times->incoming, kIncomingFraction * options.bytes_per_second) {}
 
 }  // namespace fedpool::rpc

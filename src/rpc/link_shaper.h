@@ -9,22 +9,25 @@
 
 namespace fedpool::rpc {
 
-// When a host's link will have sent all that its processes have passed to the kernel. Any value is harmless.
-using LinkIdleTime = std::atomic<TimePoint>;
+// When each direction of a host's link will have carried all that its processes have recorded. Any value is harmless.
+struct LinkIdleTimes {
+  alignas(64) std::atomic<TimePoint> outgoing;
+  alignas(64) std::atomic<TimePoint> incoming;
+};
 
 struct LinkOptions {
   double bytes_per_second = 0;  // Of the host's link, in each direction. 0 if it is not declared.
   // Shared by the processes and threads that use the link. Null: this endpoint is its only user.
-  std::shared_ptr<LinkIdleTime> idle_time;
-  // The clock of `idle_time`, which must outlive the endpoint. Null: that of the endpoint.
+  std::shared_ptr<LinkIdleTimes> idle_times;
+  // The clock of `idle_times`, which must outlive the endpoint. Null: that of the endpoint.
   const Scheduler* host_clock = nullptr;
   // Also counts the connections that are Stream::is_local(). For the simulator, which reports that to avoid TLS.
   bool counts_local_streams = false;
 };
 
-// Keeps the queue of a host's outgoing link short, so that transfers wait here, where they have an order.
+// Keeps the queue of one direction of a host's link short, so that transfers wait here, where they have an order.
 //
-// Every endpoint of the host adds what it sends to one LinkIdleTime, which gives the link's backlog. A transfer starts
+// Every endpoint of the host adds its frames to one idle time, which gives the link's backlog. A transfer starts
 // when the backlog is within a limit that rises as its deadline approaches. A falling backlog reaches the highest limit
 // first, so the earliest deadline goes first across processes too, without a shared queue or a lock. A transfer without
 // a deadline has the lowest limit. See journal/link-rates.md.
@@ -33,11 +36,10 @@ class LinkShaper {
   // The deadline of repair and of requests above the budget.
   static constexpr TimePoint kBackground = TimePoint::max();
 
-  // Requires a positive options.bytes_per_second.
-  LinkShaper(Scheduler& scheduler, LinkOptions options);
+  // `idle_time` is in the time of `host_clock`. The references must outlive this object.
+  LinkShaper(Scheduler& scheduler, const Scheduler& host_clock, std::atomic<TimePoint>& idle_time, double bytes_per_second);
 
-  [[nodiscard]] bool counts_local_streams() const { return counts_local_streams_; }
-  // Call for each frame that leaves the host.
+  // Call for each frame that passes the link.
   void record_frame(size_t byte_count) {
     unpublished_bytes_ += byte_count + kFrameOverheadBytes;
     if (unpublished_bytes_ >= publication_bytes_) publish_bytes();
@@ -46,7 +48,7 @@ class LinkShaper {
   [[nodiscard]] Duration get_backlog() const;
   // Whether a transfer may start at once.
   [[nodiscard]] bool has_turn(TimePoint deadline) const;
-  // The caller should send its frames before it next suspends, because the following transfer then gets its turn.
+  // The caller should send or record its frames before it next suspends, because the following transfer then gets its turn.
   // While others overload the link, overdue and background transfers still start at a low rate.
   Task<> wait_for_turn(TimePoint deadline);
   // Returns a power of two, at least kIoUnitBytes: the size of a transfer whose `copy_count` copies delay others little.
@@ -69,14 +71,25 @@ class LinkShaper {
 
   Scheduler& scheduler_;
   const Scheduler& host_clock_;
-  bool counts_local_streams_;
   double bytes_per_second_;
-  std::shared_ptr<LinkIdleTime> idle_time_;
+  std::atomic<TimePoint>& idle_time_;
   size_t publication_bytes_;  // Batches the writes to idle_time_, which other cores read.
   size_t unpublished_bytes_ = 0;
   boost::intrusive::multiset<WaitingTransfer, boost::intrusive::constant_time_size<false>> transfers_;
   TimePoint progress_time_;  // When a transfer last left the queue, or entered the empty one.
   Timer timer_;
+};
+
+// One endpoint's view of its host's link.
+struct HostLink {
+  // Requires a positive link_options.bytes_per_second.
+  HostLink(Scheduler& scheduler, LinkOptions link_options);
+
+  LinkOptions options;
+  LinkShaper outgoing;
+  // Only a transfer that this host requests can wait here. The responses to calls are not recorded on arrival, so a
+  // caller records a large one before it asks.
+  LinkShaper incoming;
 };
 
 }  // namespace fedpool::rpc

@@ -21,12 +21,12 @@ Status make_message_size_error(size_t byte_count) {
 
 }  // namespace
 
-PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, LinkShaper* shaper, HandshakeRole role,
+PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HostLink* host_link, HandshakeRole role,
                    Address peer_address, uint64_t link_id)
     : scheduler_(scheduler),
       owner_(owner),
       round_trip_(round_trip),
-      shaper_(shaper),
+      host_link_(host_link),
       role_(role),
       peer_address_(std::move(peer_address)),
       link_id_(link_id),
@@ -53,7 +53,7 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   }
   stream_ = std::move(result->stream);
   stream_->set_handler(*this);
-  if (shaper_ != nullptr && !shaper_->counts_local_streams() && stream_->is_local()) shaper_ = nullptr;
+  if (host_link_ != nullptr && !host_link_->options.counts_local_streams && stream_->is_local()) host_link_ = nullptr;
   while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
   if (role_ == HandshakeRole::kClient) {
     const TimePoint now = scheduler_.get_time();
@@ -88,7 +88,7 @@ void PeerLink::write_frame(FrameType type, ByteSpan header, ByteSpan payload_pre
   const FramePrefix prefix{type, static_cast<uint32_t>(header.size()),
                            static_cast<uint32_t>(payload_prefix.size() + payload_suffix.size())};
   if (stream_) {
-    if (shaper_ != nullptr) shaper_->record_frame(sizeof(prefix) + prefix.header_bytes + prefix.payload_bytes);
+    if (host_link_ != nullptr) host_link_->outgoing.record_frame(prefix.header_bytes + prefix.payload_bytes);
     stream_->write_copy(get_object_bytes(prefix));
     if (!header.empty()) stream_->write_copy(header);
     if (!payload_prefix.empty()) stream_->write_copy(payload_prefix);
@@ -147,6 +147,8 @@ void PeerLink::handle_data(Buffer data) {
     if (!frame.ok()) return close(absl::StatusCode::kUnavailable, get_message(frame.status()));
     if (!*frame) return report_progress();
     stream_->record_received_payload((*frame)->payload.size());
+    if (host_link_ != nullptr && (*frame)->type != FrameType::kResponse)
+      host_link_->incoming.record_frame((*frame)->header.size() + (*frame)->payload.size());
     dispatch_frame(self, **std::move(frame));
   }
 }

@@ -35,7 +35,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
     virtual void handle_link_close(const PeerLinkPtr& link) = 0;
   };
 
-  PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, LinkShaper* shaper, HandshakeRole role, Address peer_address,
+  PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HostLink* host_link, HandshakeRole role, Address peer_address,
            uint64_t link_id);
 
   // Runs `connection` after `delay`. Frames are queued until it completes.
@@ -101,7 +101,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   Scheduler& scheduler_;
   Owner& owner_;
   RoundTripEstimator& round_trip_;
-  LinkShaper* shaper_;  // Null without a declared rate, and for a connection that stays on this host.
+  HostLink* host_link_;  // Null without a declared rate, and for a connection that stays on this host.
   HandshakeRole role_;
   Address peer_address_;
   uint64_t link_id_;

@@ -47,7 +47,7 @@ class FrameRouter : private rpc::FrameHandler {
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   DelayProber& get_delay_prober() { return delay_prober_; }
   [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return endpoint_.get_round_trip(); }
-  [[nodiscard]] rpc::LinkShaper* get_link_shaper() const { return link_shaper_; }
+  [[nodiscard]] rpc::HostLink* get_host_link() const { return host_link_; }
   // The channel closes some time after its last reference is dropped. The router must outlive it.
   std::shared_ptr<PeerChannel> get_channel(const Address& address);
 
@@ -73,7 +73,7 @@ class FrameRouter : private rpc::FrameHandler {
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
-  rpc::LinkShaper* link_shaper_ = endpoint_.get_link_shaper();  // Null without a declared link rate.
+  rpc::HostLink* host_link_ = endpoint_.get_host_link();  // Null without a declared link rate.
   DelayProber delay_prober_{scheduler_};
   PeerChannel::LinkIndex link_index_;
   absl::flat_hash_map<Address, std::weak_ptr<PeerChannel>> channels_;

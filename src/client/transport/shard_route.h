@@ -28,7 +28,7 @@ class ShardRoute : public replication::ShardQuorum {
       : ShardQuorum(std::move(config), std::move(relocations)),
         scheduler_(router.get_scheduler()),
         round_trip_(router.get_round_trip()),
-        link_shaper_(router.get_link_shaper()) {
+        host_link_(router.get_host_link()) {
     for (const size_t index : MemberIndices(get_all())) {
       channels_.push_back(router.get_channel(get_address(index)));
       grant_ids_.push_back(GrantId{get_members()[index]->grant_id()});
@@ -37,7 +37,7 @@ class ShardRoute : public replication::ShardQuorum {
 
   [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return round_trip_; }
   // Returns how long a frame that is sent now waits for the link of this host, or zero if that is unknown.
-  [[nodiscard]] Duration get_link_backlog() const { return link_shaper_ != nullptr ? link_shaper_->get_backlog() : 0s; }
+  [[nodiscard]] Duration get_link_backlog() const { return host_link_ != nullptr ? host_link_->outgoing.get_backlog() : 0s; }
   [[nodiscard]] PeerChannel& get_channel(size_t index) const { return *channels_[index]; }
   [[nodiscard]] GrantId get_grant_id(size_t index) const { return grant_ids_[index]; }
 
@@ -89,7 +89,7 @@ class ShardRoute : public replication::ShardQuorum {
 
   const Scheduler& scheduler_;
   const rpc::RoundTripEstimator& round_trip_;
-  const rpc::LinkShaper* link_shaper_;
+  const rpc::HostLink* host_link_;
   absl::InlinedVector<std::shared_ptr<PeerChannel>, 4> channels_;
   absl::InlinedVector<GrantId, 4> grant_ids_;  // Saves two cache misses per frame.
 };

@@ -56,10 +56,10 @@ std::optional<Task<>> Admission::run_stage() {
       [[fallthrough]];
     case Stage::kLink:
       stage_ = Stage::kDeadline;
-      if (rpc::LinkShaper* const shaper = pool_.get_link_shaper(); shaper != nullptr && is_write() && !is_blocked()) {
+      if (rpc::HostLink* const link = pool_.get_host_link(); link != nullptr && is_write() && !is_blocked()) {
         static const bool off = getenv("FP_NO_B");
-        if (const TimePoint deadline = get_link_deadline(); !off && !shaper->has_turn(deadline))
-          return shaper->wait_for_turn(deadline);
+        if (const TimePoint deadline = get_link_deadline(); !off && !link->outgoing.has_turn(deadline))
+          return link->outgoing.wait_for_turn(deadline);
       }
       [[fallthrough]];
     case Stage::kDeadline:

@@ -45,7 +45,7 @@ class PoolSession {
   // A shard stalled then, and no write of any volume has succeeded since its detection.
   std::optional<TimePoint>& get_write_outage_time() { return write_outage_time_; }
   BulkWindow& get_bulk_window(bool is_write) { return is_write ? write_window_ : read_window_; }
-  [[nodiscard]] rpc::LinkShaper* get_link_shaper() const { return context_.gateway.router.get_link_shaper(); }
+  [[nodiscard]] rpc::HostLink* get_host_link() const { return context_.gateway.router.get_host_link(); }
   traffic::TrafficReporter& get_reporter() { return traffic_.get_reporter(); }
 
  private:

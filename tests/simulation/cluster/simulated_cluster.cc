@@ -93,9 +93,9 @@ void SimulatedCluster::refresh_join_addresses() {
 }
 
 rpc::LinkOptions SimulatedCluster::get_link_options(const std::string& rack) {
-  std::shared_ptr<rpc::LinkIdleTime>& idle_time = link_idle_time_by_rack_[rack];
-  if (!idle_time) idle_time = std::make_shared<rpc::LinkIdleTime>();
-  return {options_.declared_link_bytes_per_second, idle_time, &simulation_, /*counts_local_streams=*/true};
+  std::shared_ptr<rpc::LinkIdleTimes>& idle_times = link_idle_times_by_rack_[rack];
+  if (!idle_times) idle_times = std::make_shared<rpc::LinkIdleTimes>();
+  return {options_.declared_link_bytes_per_second, idle_times, &simulation_, /*counts_local_streams=*/true};
 }
 
 SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {

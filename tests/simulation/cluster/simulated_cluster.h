@@ -115,7 +115,7 @@ class SimulatedCluster {
   void wait_for_servers(absl::FunctionRef<bool(const membership::Membership&)> is_ready);
 
   ClusterOptions options_;
-  std::map<std::string, std::shared_ptr<rpc::LinkIdleTime>> link_idle_time_by_rack_;
+  std::map<std::string, std::shared_ptr<rpc::LinkIdleTimes>> link_idle_times_by_rack_;
   Simulation simulation_;
   rpc::ClusterSecret secret_;
   std::vector<Address> join_addresses_;

@@ -31,9 +31,9 @@ struct LinkShaperTest : testing::Test {
   TimePoint get_deadline(Duration timeout) { return simulation.get_time() + timeout; }
 
   simulation::Simulation simulation{1};
-  LinkOptions options{kLinkRate, std::make_shared<LinkIdleTime>(), &simulation};
-  LinkShaper first{simulation, options};
-  LinkShaper second{simulation, options};
+  std::atomic<TimePoint> idle_time;
+  LinkShaper first{simulation, simulation, idle_time, kLinkRate};
+  LinkShaper second{simulation, simulation, idle_time, kLinkRate};
   std::vector<int> labels;
   TaskScope tasks;
 };
@@ -55,7 +55,7 @@ TEST_F(LinkShaperTest, BackgroundTransfersFillTheLinkAndDelayNoStrictRequest) {
   for (LinkShaper* shaper : {&first, &first, &second, &second}) tasks.spawn(send_background_transfers(*shaper));
   for (int index = 0; index < 10'000; ++index) {
     simulation.advance_time(100us);
-    ASSERT_LT(first.get_backlog(), 1500us);
+    ASSERT_LT(first.get_backlog(), 2500us);  // Both processes can start a transfer at the same moment.
     ASSERT_TRUE(first.has_turn(get_deadline(10ms)));
   }
   EXPECT_NEAR(static_cast<double>(labels.size() * kTransferBytes) / kLinkRate, 0.95, 0.02);
@@ -82,8 +82,8 @@ TEST_F(LinkShaperTest, CancelledTransferLeavesItsTurnToTheNext) {
 }
 
 TEST_F(LinkShaperTest, RecoversFromAnyValueInSharedMemory) {
-  for (const TimePoint idle_time : {TimePoint::max(), TimePoint::min()}) {
-    options.idle_time->store(idle_time);
+  for (const TimePoint value : {TimePoint::max(), TimePoint::min()}) {
+    idle_time = value;
     second.record_frame(kBlockBytes);
     simulation.advance_time(20ms);
     EXPECT_TRUE(first.has_turn(LinkShaper::kBackground));

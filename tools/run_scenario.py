@@ -48,7 +48,11 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
         help="ignore the expectations on wall-clock time, and wait until the cluster has settled",
     )
     parser.add_argument("--encrypt-links", action="store_true", help="encrypt the links within a host too")
-    parser.add_argument("--link-rate", default=os.environ.get("FEDPOOL_LINK_RATE"), help="the --link-rate of the servers and gateways of this host (default: FEDPOOL_LINK_RATE)")
+    parser.add_argument(
+        "--link-rate",
+        default=os.environ.get("FEDPOOL_LINK_RATE"),
+        help="the --link-rate of the servers and gateways of this host (default: FEDPOOL_LINK_RATE)",
+    )
     group = parser.add_argument_group(
         "multi-host runs", "Start one runner per host, all with the same --base-port and secret."
     )

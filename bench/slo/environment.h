@@ -19,8 +19,8 @@ struct EnvironmentOptions {
   double stall_fraction = 0;
   double stall_ms = 1;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EnvironmentOptions, link_mbit_s, declares_link_rate, core_count, jitter_fraction, jitter_ms,
-                                                stall_fraction, stall_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EnvironmentOptions, link_mbit_s, declares_link_rate, core_count,
+                                                jitter_fraction, jitter_ms, stall_fraction, stall_ms)
 
 // Cumulative, over all running servers and gateways.
 struct ResourceUsage {

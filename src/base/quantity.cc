@@ -124,8 +124,14 @@ Result<uint64_t> parse_byte_rate(std::string_view text) {
 }
 
 Result<uint64_t> parse_link_rate(std::string_view text) {
-  constexpr auto kUnits = std::to_array<Unit>({{"kbit", 1e3 / 8}, {"mbit", 1e6 / 8}, {"gbit", 1e9 / 8}, {"tbit", 1e12 / 8},
-  {"kbps", 1e3 / 8}, {"mbps", 1e6 / 8}, {"gbps", 1e9 / 8}, {"tbps", 1e12 / 8}});
+  constexpr auto kUnits = std::to_array<Unit>({{"kbit", 1e3 / 8},
+                                               {"mbit", 1e6 / 8},
+                                               {"gbit", 1e9 / 8},
+                                               {"tbit", 1e12 / 8},
+                                               {"kbps", 1e3 / 8},
+                                               {"mbps", 1e6 / 8},
+                                               {"gbps", 1e9 / 8},
+                                               {"tbps", 1e12 / 8}});
   Quantity quantity = split_quantity(text);
   if (quantity.unit.ends_with("/s") || quantity.unit.ends_with("/sec")) quantity.unit.resize(quantity.unit.rfind('/'));
   if (quantity.unit.ends_with("b")) return make_error(text, "is ambiguous (bits or bytes): use Mbit/s or Gbit/s");

@@ -42,7 +42,7 @@ Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
   return rpc::EndpointOptions{.secret = *secret,
                               .encrypts_local_links = arguments.is_enabled("--encrypt-local-links"),
                               .uses_unix_links = arguments.is_enabled("--unix-links"),
-.link = load_link_options(arguments)};
+                              .link = load_link_options(arguments)};
 }
 
 Task<> follow_secret_file(Runtime& runtime, std::string path, rpc::ClusterSecret secret, rpc::Endpoint* endpoint) {
@@ -70,7 +70,9 @@ Task<> follow_secret_file(Runtime& runtime, std::string path, rpc::ClusterSecret
 Parameter make_link_rate_parameter() {
   return {.name = "--link-rate",
           .type = ValueType::kLinkRate,
-          .help = "Rate of this host's network link, such as 10Gbit/s; give the same to all its servers and gateways [default: unlimited]",
+          .help =
+              "Rate of this host's network link, such as 10Gbit/s; give the same to all its servers and gateways "
+              "[default: unlimited]",
           .environment_variable = "FEDPOOL_LINK_RATE"};
 }
 

@@ -162,7 +162,7 @@ std::string get_value_name(const Parameter& parameter) {
                                                             {ValueType::kPercent, "PERCENT"},
                                                             {ValueType::kSize, "SIZE"},
                                                             {ValueType::kByteRate, "RATE"},
-{ValueType::kLinkRate, "RATE"},
+                                                            {ValueType::kLinkRate, "RATE"},
                                                             {ValueType::kDuration, "DURATION"},
                                                             {ValueType::kWriteCost, "FACTOR"}};
   return parameter.value_name.empty() ? kValueNames.at(parameter.type) : parameter.value_name;

@@ -137,7 +137,7 @@ Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& 
       .encrypts_local_links = endpoint_options.encrypts_local_links,
       .uses_unix_links = endpoint_options.uses_unix_links,
       .link = endpoint_options.link,
-.rack_link_bytes_per_second = static_cast<double>(arguments.get_number("--rack-link-rate")),
+      .rack_link_bytes_per_second = static_cast<double>(arguments.get_number("--rack-link-rate")),
       .device_path = device_path,
       .host_id = compute_host_id(),
       .open_host_record = std::bind_front(make_host_record_file, std::ref(runtime),

@@ -299,8 +299,10 @@ bool is_valid_bid(const proto::Bid& bid) {
   }
   load_sum += bid.link_rate() + bid.sellable_link_rate() + bid.granted_link_rate();
   for (const auto& load : bid.standby_loads()) load_sum += load.write_iops();
-  return std::isfinite(load_sum) && bid.overhead_iops() >= 0 && (bid.link_rate() == 0 || bid.link_rate() >= kMinLinkRate) && shaper::is_valid_surcharge(bid.write_surcharge()) &&
-         bid.sellable_bytes() > 0 && bid.granted_bytes() <= kMaxCapacityBytes && bid.sellable_iops() > 0 &&
+  return std::isfinite(load_sum) && bid.overhead_iops() >= 0 &&
+         (bid.link_rate() == 0 || bid.link_rate() >= kMinLinkRate) &&
+         shaper::is_valid_surcharge(bid.write_surcharge()) && bid.sellable_bytes() > 0 &&
+         bid.granted_bytes() <= kMaxCapacityBytes && bid.sellable_iops() > 0 &&
          bid.sellable_iops() <= bid.device_iops() && bid.device_latency_us() <= kMaxP99Microseconds;
 }
 
@@ -431,7 +433,8 @@ double get_latency_iops_limit(const proto::Bid& bid, proto::Grant grant) {
   for (int index = 1; index <= kBisectionCount; ++index) {
     grant.set_iops(limit + std::ldexp(bid.device_iops(), -index));
     grant.set_write_iops(write_fraction * grant.iops());
-    if (is_link_admissible(bid, grant) && meets_own_latency(bid, grant, shaper::is_overselling(bid.write_surcharge()))) limit = grant.iops();
+    if (is_link_admissible(bid, grant) && meets_own_latency(bid, grant, shaper::is_overselling(bid.write_surcharge())))
+      limit = grant.iops();
   }
   grant.set_iops(limit);
   grant.set_write_iops(write_fraction * limit);
@@ -450,7 +453,8 @@ double get_utilization(const proto::Bid& bid, const proto::Grant& replica) {
 double compute_price(const proto::Bid& bid, const proto::Grant& grant, double iops_per_byte) {
   const double price =
       grant.is_standby() ? compute_standby_price(bid, grant) : compute_replica_price(bid, grant, iops_per_byte);
-  return price + compute_large_request_price(bid, grant) + (is_link_admissible(bid, grant) && meets_latency_targets(bid, grant) ? 0 : kLatencyRiskPrice) +
+  return price + compute_large_request_price(bid, grant) +
+         (is_link_admissible(bid, grant) && meets_latency_targets(bid, grant) ? 0 : kLatencyRiskPrice) +
          (bid.is_slow() ? kSlowDevicePrice : 0);
 }
 

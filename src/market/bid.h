@@ -24,7 +24,18 @@ inline constexpr uint64_t kMetadataBytesPerGrant = 1024;
 // A volume's first seal record, or a further seal in it, with one aborted write.
 inline constexpr uint64_t kSealBytesPerObject = 144;
 
-enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kMetadata, kCapacity, kIops, kLink, kLatency, kStaleBid };
+enum class Rejection {
+  kNone,
+  kClosed,
+  kRepairPending,
+  kGrantCount,
+  kMetadata,
+  kCapacity,
+  kIops,
+  kLink,
+  kLatency,
+  kStaleBid
+};
 
 std::string_view describe_rejection(Rejection rejection);
 

@@ -19,7 +19,7 @@ struct LedgerOptions {
   Incarnation incarnation{};
   uint64_t capacity_bytes = 0;  // BlockStore::get_capacity_bytes().
   DeviceProfile profile;
-  double write_surcharge = 0;  // See shaper/write_cost.h.
+  double write_surcharge = 0;                       // See shaper/write_cost.h.
   std::function<void(proto::Bid&)> set_link_share;  // Optional. See market/link_share.h.
 };
 

@@ -31,7 +31,7 @@ void Shortfall::set_rejections(const std::map<Rejection, size_t>& server_counts,
     causes.push_back(fmt::format("{} {} {}", count, count == 1 ? "is" : "are", describe_rejection(rejection)));
     if (rejection == Rejection::kCapacity) remedy += " or lower --capacity";
     if (rejection == Rejection::kIops || (rejection == Rejection::kLink && !server_counts.contains(Rejection::kIops)))
- remedy += " or lower --iops";
+      remedy += " or lower --iops";
     if (rejection == Rejection::kLink) remedy += " or use faster links (--link-rate, --rack-link-rate)";
     if (rejection == Rejection::kLatency) remedy += " or raise --p99";
     if (rejection == Rejection::kLatency && admissible_p99 != Duration::max())

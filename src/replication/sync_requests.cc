@@ -164,8 +164,7 @@ Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_f
   if (!data.ok()) co_return data.status();
   co_await member.get_context().shaper.get_send_pacer().wait_for_turn(
       {std::move(link), data->data.size(), member.get_shaped_store().is_repair_urgent(), send_deadline});
-  static const bool off = getenv("FP_NO_C");
-  if (rpc::HostLink* host_link = member.get_context().endpoint.get_host_link(); host_link && !off)
+  if (rpc::HostLink* host_link = member.get_context().endpoint.get_host_link())
     co_await host_link->outgoing.wait_for_turn(get_link_deadline(member, send_deadline));
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(member, range, store::kMaxTransferBlocks, range.config_number() != 0));
   proto::FetchBlocksRequest::Response response;
@@ -244,8 +243,7 @@ Task<Result<store::BlockData>> PeerMembers::fetch_blocks(Member& receiver, size_
   co_await receiver.get_context().shaper.get_receive_pacer().wait_for_turn(
       {endpoint_.get_link(get_address(member_index)), blocks.size() * kBlockBytes,
        receiver.get_shaped_store().is_repair_urgent()});
-  static const bool off = getenv("FP_NO_D");
-  if (rpc::HostLink* host_link = endpoint_.get_host_link(); host_link && !off) {
+  if (rpc::HostLink* host_link = endpoint_.get_host_link()) {
     co_await host_link->incoming.wait_for_turn(get_link_deadline(receiver, rpc::LinkShaper::kBackground));
     host_link->incoming.record_frame(blocks.size() * kBlockBytes);
   }

@@ -131,8 +131,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   PeerLink& add_link(HandshakeRole role, const Address& peer_address) {
     const uint64_t link_id = ++last_link_id_;
     Owner& owner = *this;
-    return *(links_[link_id] =
-                 std::make_shared<PeerLink>(runtime_, owner, get_round_trip(), get_host_link(), role, peer_address, link_id));
+    return *(links_[link_id] = std::make_shared<PeerLink>(runtime_, owner, get_round_trip(), get_host_link(), role,
+                                                          peer_address, link_id));
   }
 
   PeerLink& start_outgoing_link(const Address& address, Duration delay,

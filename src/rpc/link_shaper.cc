@@ -2,26 +2,26 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstdlib>
+#include <utility>
 
 namespace fedpool::rpc {
 namespace {
 
-double X(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
 // Each segment of 1,448 bytes has 66 bytes of headers.
-const double kWireBytesPerByte = X("FP_WIRE", 1.05);
+constexpr double kWireBytesPerByte = 1.05;
 // Other hosts' frames have no order on the incoming link, and a response arrives some time after its turn. So transfers
 // fill only this fraction of it.
-const double kIncomingFraction = X("FP_IN", 0.75);
+constexpr double kIncomingFraction = 0.8;
 constexpr Duration kPublicationTime = 20us;
 // A higher backlog shows that the link is faster than declared, or that TCP holds the bytes back.
 constexpr Duration kMaxBacklog = 20ms;
 // The limit of the backlog is the square of this, divided by the time until the deadline.
-const Duration kLimitScale = from_seconds(X("FP_SCALE", 5) / 1000);
+constexpr Duration kLimitScale = 5ms;
 // Covers the lateness of a timer, so that background transfers can fill the link.
-const Duration kMinLimit = from_seconds(X("FP_MIN", 0.2) / 1000);
-const Duration kMaxLimit = from_seconds(X("FP_MAX", 4) / 1000);
-const Duration kPieceTime = from_seconds(X("FP_PIECE", 2) / 1000);
+constexpr Duration kMinLimit = 200us;
+constexpr Duration kMaxLimit = 4ms;
+constexpr Duration kPieceTime = 2ms;
+// Between two starts, while the backlog stays above the limit.
 constexpr Duration kMaxOverdueInterval = 10ms;
 constexpr Duration kMaxBackgroundInterval = 100ms;
 
@@ -40,7 +40,8 @@ LinkOptions fill_defaults(Scheduler& scheduler, LinkOptions options) {
 
 }  // namespace
 
-LinkShaper::LinkShaper(Scheduler& scheduler, const Scheduler& host_clock, std::atomic<TimePoint>& idle_time, double bytes_per_second)
+LinkShaper::LinkShaper(Scheduler& scheduler, const Scheduler& host_clock, std::atomic<TimePoint>& idle_time,
+                       double bytes_per_second)
     : scheduler_(scheduler),
       host_clock_(host_clock),
       bytes_per_second_(bytes_per_second / kWireBytesPerByte),
@@ -49,12 +50,13 @@ LinkShaper::LinkShaper(Scheduler& scheduler, const Scheduler& host_clock, std::a
       timer_(scheduler, [this] { start_next_transfer(); }) {}
 
 void LinkShaper::publish_bytes() {
-  const Duration send_time = from_seconds(static_cast<double>(std::exchange(unpublished_bytes_, 0)) / bytes_per_second_);
+  const Duration send_time =
+      from_seconds(static_cast<double>(std::exchange(unpublished_bytes_, 0)) / bytes_per_second_);
   const TimePoint now = host_clock_.get_time();
   const TimePoint max_time = now + kMaxBacklog;
   TimePoint idle_time = idle_time_.load(std::memory_order_relaxed);
-  while (!idle_time_.compare_exchange_weak(idle_time, std::min(std::clamp(idle_time, now, max_time) + send_time, max_time),
-                                            std::memory_order_relaxed)) {
+  while (!idle_time_.compare_exchange_weak(
+      idle_time, std::min(std::clamp(idle_time, now, max_time) + send_time, max_time), std::memory_order_relaxed)) {
   }
 }
 
@@ -100,6 +102,7 @@ uint64_t LinkShaper::get_piece_bytes(uint32_t copy_count) const {
 HostLink::HostLink(Scheduler& scheduler, LinkOptions link_options)
     : options(fill_defaults(scheduler, std::move(link_options))),
       outgoing(scheduler, *options.host_clock, options.idle_times->outgoing, options.bytes_per_second),
-      incoming(scheduler, *options.host_clock, options.idle_times->incoming, kIncomingFraction * options.bytes_per_second) {}
+      incoming(scheduler, *options.host_clock, options.idle_times->incoming,
+               kIncomingFraction * options.bytes_per_second) {}
 
 }  // namespace fedpool::rpc

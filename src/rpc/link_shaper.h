@@ -37,7 +37,8 @@ class LinkShaper {
   static constexpr TimePoint kBackground = TimePoint::max();
 
   // `idle_time` is in the time of `host_clock`. The references must outlive this object.
-  LinkShaper(Scheduler& scheduler, const Scheduler& host_clock, std::atomic<TimePoint>& idle_time, double bytes_per_second);
+  LinkShaper(Scheduler& scheduler, const Scheduler& host_clock, std::atomic<TimePoint>& idle_time,
+             double bytes_per_second);
 
   // Call for each frame that passes the link.
   void record_frame(size_t byte_count) {
@@ -48,10 +49,11 @@ class LinkShaper {
   [[nodiscard]] Duration get_backlog() const;
   // Whether a transfer may start at once.
   [[nodiscard]] bool has_turn(TimePoint deadline) const;
-  // The caller should send or record its frames before it next suspends, because the following transfer then gets its turn.
-  // While others overload the link, overdue and background transfers still start at a low rate.
+  // The caller should send or record its frames before it next suspends, because the following transfer then gets its
+  // turn. While others overload the link, overdue and background transfers still start at a low rate.
   Task<> wait_for_turn(TimePoint deadline);
-  // Returns a power of two, at least kIoUnitBytes: the size of a transfer whose `copy_count` copies delay others little.
+  // Returns a power of two, at least kIoUnitBytes: the size of a transfer whose `copy_count` copies delay others
+  // little.
   [[nodiscard]] uint64_t get_piece_bytes(uint32_t copy_count) const;
 
  private:

@@ -21,8 +21,8 @@ Status make_message_size_error(size_t byte_count) {
 
 }  // namespace
 
-PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HostLink* host_link, HandshakeRole role,
-                   Address peer_address, uint64_t link_id)
+PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HostLink* host_link,
+                   HandshakeRole role, Address peer_address, uint64_t link_id)
     : scheduler_(scheduler),
       owner_(owner),
       round_trip_(round_trip),

@@ -35,8 +35,8 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
     virtual void handle_link_close(const PeerLinkPtr& link) = 0;
   };
 
-  PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HostLink* host_link, HandshakeRole role, Address peer_address,
-           uint64_t link_id);
+  PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HostLink* host_link, HandshakeRole role,
+           Address peer_address, uint64_t link_id);
 
   // Runs `connection` after `delay`. Frames are queued until it completes.
   void start(Duration delay, Task<Result<AuthenticatedStream>> connection);

@@ -166,7 +166,7 @@ class StorageServer final : public Server {
                                                                   .encrypts_local_links = options_.encrypts_local_links,
                                                                   .uses_unix_links = options_.uses_unix_links,
                                                                   .access_policy = &access_policy_,
-.link = options_.link,
+                                                                  .link = options_.link,
                                                                   .version = options_.version});
     FEDPOOL_RETURN_IF_ERROR(endpoint.status());
     endpoint_ = *std::move(endpoint);
@@ -185,9 +185,11 @@ class StorageServer final : public Server {
                                           .capacity_bytes = store_->get_capacity_bytes(),
                                           .profile = options_.profile,
                                           .write_surcharge = write_surcharge,
- .set_link_share = [this](proto::Bid& bid) {
-   if (membership_) market::set_link_share(bid, get_link_rates(), options_.host, *membership_);
- }});
+                                          .set_link_share = [this](proto::Bid& bid) {
+                                            if (membership_)
+                                              market::set_link_share(bid, get_link_rates(), options_.host,
+                                                                     *membership_);
+                                          }});
     return absl::OkStatus();
   }
 

@@ -46,8 +46,8 @@ struct ServerOptions {
   bool uses_unix_links = false;       // See rpc::EndpointOptions.
   rpc::LinkOptions link;
   double rack_link_bytes_per_second = 0;  // Of the uplink that all servers of the rack share. 0 if unknown.
-  std::string device_path;            // A copy of the disk at another path has no evidence from the original.
-  uint32_t host_id = 0;               // See proto::ServerRef.
+  std::string device_path;                // A copy of the disk at another path has no evidence from the original.
+  uint32_t host_id = 0;                   // See proto::ServerRef.
   // Returns the device of kHostRecordBytes with that server's host record. Empty: the host keeps none.
   std::function<std::shared_ptr<Device>(ServerId)> open_host_record;
   // Lets a disk that matches its host record count as intact after a reboot, so that a power cycle needs no operator.

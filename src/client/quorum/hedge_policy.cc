@@ -22,7 +22,6 @@ constexpr double kMaxHedgeCredit = 100;
 constexpr int kAboveBudgetDelayFactor = 8;
 // A hedge goes only to a member whose latency is below the hedge delay, or this many times below the wait so far.
 constexpr int kSaturationDivisor = 8;
-const int kA = getenv("FP_A") ? atoi(getenv("FP_A")) : 7;
 
 }  // namespace
 
@@ -48,8 +47,10 @@ Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestO
 MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,
                                          const RequestOptions& options) const {
   // On a congested link, the requests that hedges abandon would accumulate without a bound.
-  const Duration delay = (kA & 1 ? route.get_link_backlog() : 0s) + route.get_round_trip().extend_delay(
-      options.is_above_budget ? kAboveBudgetDelayFactor * hedge_delay_ : hedge_delay_, rpc::kHedgeRoundTripCount);
+  const Duration delay =
+      route.get_link_backlog() +
+      route.get_round_trip().extend_delay(
+          options.is_above_budget ? kAboveBudgetDelayFactor * hedge_delay_ : hedge_delay_, rpc::kHedgeRoundTripCount);
   MemberSet late = route.find_unresponsive(delay);
   const size_t member_count = route.get_members().size();
   Duration latency_sum{};
@@ -88,7 +89,7 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       policy_(policy),
       route_(route),
       options_(options),
-      delay_(policy.choose_hedge_delay(route, options) + (kA & 2 ? route.get_link_backlog() : 0s)),
+      delay_(policy.choose_hedge_delay(route, options) + route.get_link_backlog()),
       start_time_(scheduler.get_time()),
       next_time_(start_time_ + delay_),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {
@@ -115,13 +116,13 @@ void HedgeTimer::advance(MemberSet pending) {
       elapsed_time < rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median()) {
     return;
   }
-  if (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && !(kA & 4 && route_.get_link_backlog() > policy_.get_min_hedge_delay()) && policy_.try_spend_hedge())) {
+  if (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && policy_.try_spend_hedge())) {
     late_members_ |= pending;
   }
 }
 
 MemberSet HedgeTimer::select_members_for_duplicate(MemberSet pending) {
-  if (options_.is_above_rate || (kA & 4 && route_.get_link_backlog() > policy_.get_min_hedge_delay())) return {};
+  if (options_.is_above_rate) return {};
   const MemberSet members = pending & ~duplicated_members_ & route_.find_unresponsive(delay_ / 2) &
                             ~route_.find_unresponsive(kCertainSilence) & ~find_saturated_members(pending);
   if (members.none() || !policy_.try_spend_hedge()) return {};

@@ -37,7 +37,9 @@ class ShardRoute : public replication::ShardQuorum {
 
   [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return round_trip_; }
   // Returns how long a frame that is sent now waits for the link of this host, or zero if that is unknown.
-  [[nodiscard]] Duration get_link_backlog() const { return host_link_ != nullptr ? host_link_->outgoing.get_backlog() : 0s; }
+  [[nodiscard]] Duration get_link_backlog() const {
+    return host_link_ != nullptr ? host_link_->outgoing.get_backlog() : 0s;
+  }
   [[nodiscard]] PeerChannel& get_channel(size_t index) const { return *channels_[index]; }
   [[nodiscard]] GrantId get_grant_id(size_t index) const { return grant_ids_[index]; }
 

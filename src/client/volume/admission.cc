@@ -57,8 +57,7 @@ std::optional<Task<>> Admission::run_stage() {
     case Stage::kLink:
       stage_ = Stage::kDeadline;
       if (rpc::HostLink* const link = pool_.get_host_link(); link != nullptr && is_write() && !is_blocked()) {
-        static const bool off = getenv("FP_NO_B");
-        if (const TimePoint deadline = get_link_deadline(); !off && !link->outgoing.has_turn(deadline))
+        if (const TimePoint deadline = get_link_deadline(); !link->outgoing.has_turn(deadline))
           return link->outgoing.wait_for_turn(deadline);
       }
       [[fallthrough]];
@@ -107,9 +106,11 @@ Task<> Admission::wait_for_bulk_window() {
 TimePoint Admission::get_link_deadline() const {
   if (ticket_->is_above_budget) return rpc::LinkShaper::kBackground;
   const proto::PoolTarget& target = pool_.get_layout().target();
-  const uint64_t size_factor =
-      request_.is_large ? divide_rounding_up(request_.pending.payload_bytes, shaper::get_request_bytes(target.request_bytes())) : 1;
-  return request_.pending.start_time + from_seconds(1e-6 * static_cast<double>(target.p99_us()) * static_cast<double>(size_factor));
+  const uint64_t size_factor = request_.is_large ? divide_rounding_up(request_.pending.payload_bytes,
+                                                                      shaper::get_request_bytes(target.request_bytes()))
+                                                 : 1;
+  return request_.pending.start_time +
+         from_seconds(1e-6 * static_cast<double>(target.p99_us()) * static_cast<double>(size_factor));
 }
 
 void Admission::choose_deadline() {

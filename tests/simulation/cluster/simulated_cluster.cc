@@ -103,12 +103,12 @@ SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
   const size_t server_index = servers_.size();
   server::ServerOptions options{.name = make_server_name(server_index),
                                 .rack = rack,
-.host = options_.declared_link_bytes_per_second > 0 ? "host-of-" + rack : "",
+                                .host = options_.declared_link_bytes_per_second > 0 ? "host-of-" + rack : "",
                                 .listen_address = make_server_address(server_index),
                                 .join_addresses = join_addresses_,
                                 .secret = secret_,
-.link = get_link_options(rack),
-.host_id = static_cast<uint32_t>(kFirstHostId + server_index),
+                                .link = get_link_options(rack),
+                                .host_id = static_cast<uint32_t>(kFirstHostId + server_index),
                                 .write_cost = options_.write_cost};
   ServerHardware hardware = options_.hardware;
   if (options_.configure_server) options_.configure_server(server_index, options, hardware);
@@ -120,7 +120,10 @@ SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
 }
 
 SimulatedGateway& SimulatedCluster::add_gateway() {
-  gateways_.emplace_back(simulation_, fmt::format("gateway-{}", gateways_.size()), secret_, join_addresses_, get_link_options(fmt::format("rack-{}", gateways_.size()))).start();
+  gateways_
+      .emplace_back(simulation_, fmt::format("gateway-{}", gateways_.size()), secret_, join_addresses_,
+                    get_link_options(fmt::format("rack-{}", gateways_.size())))
+      .start();
   return gateways_.back();
 }
 

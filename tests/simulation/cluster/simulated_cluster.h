@@ -18,7 +18,8 @@ struct ClusterOptions {
   ServerHardware hardware;
   // The sizes in most tests assume a cost of 1. nullopt is the default of the product.
   std::optional<market::WriteCostSetting> write_cost = market::WriteCostSetting{1};
-  // If not 0, the servers of rack i and gateway i declare one host with this link rate. That does not limit the network.
+  // If not 0, the servers of rack i and gateway i declare one host with this link rate. That does not limit the
+  // network.
   double declared_link_bytes_per_second = 0;
   // Optional. Adjusts each server before it is created.
   std::function<void(size_t server_index, server::ServerOptions&, ServerHardware&)> configure_server;

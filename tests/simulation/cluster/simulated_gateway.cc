@@ -15,7 +15,8 @@ void SimulatedGateway::start() {
   FEDPOOL_CHECK(!catalog_, "gateway {} is already running", process_.get_name());
   if (process_.is_crashed()) process_.restart();
   endpoint_ =
-      rpc::create_endpoint(process_, {.secret = secret_, .identity = {.name = process_.get_name(), .is_gateway = true}, .link = link_})
+      rpc::create_endpoint(
+          process_, {.secret = secret_, .identity = {.name = process_.get_name(), .is_gateway = true}, .link = link_})
           .value();
   join_addresses_ = next_join_addresses_;
   directory_.emplace(process_, *endpoint_, join_addresses_);

@@ -345,6 +345,8 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   scenario.has_front_ends = seed % 7 >= 5;
   scenario.trusts_host_records = random.draw_bool(0.3);
   if (seed % 2 == 1) scenario.cluster.write_cost.reset();
+  // These servers oversell, so the low rate only delays transfers.
+  if (seed % 6 == 4) scenario.cluster.declared_link_bytes_per_second = 50e6;
   apply_focus(scenario, focus, random);
   scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
                                        bytes_per_second = scenario.device_bytes_per_second,
@@ -367,6 +369,7 @@ std::string describe_scenario(const Scenario& scenario) {
                                  scenario.cluster.gateway_count, kOverlapNames.at(to_number(scenario.overlap)));
   for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
   if (!scenario.cluster.write_cost) text += " true_write_cost";
+  if (scenario.cluster.declared_link_bytes_per_second > 0) text += " link_rate";
   if (scenario.has_front_ends) text += " front_ends";
   if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;

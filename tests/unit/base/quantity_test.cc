@@ -32,7 +32,8 @@ TEST(Quantity, ParsesCountsPercentagesAndDurations) {
 TEST(Quantity, ParsesLinkRatesInBits) {
   for (const char* text : {"10Gbit/s", "10 gbit", "10Gbps", "10000 Mbit / s"})
     EXPECT_EQ(parse_link_rate(text).value_or(0), 1'250'000'000) << text;
-  for (const char* text : {"10Gb/s", "10GB"}) EXPECT_THAT(get_message(parse_link_rate(text).status()), HasSubstr("ambiguous"));
+  for (const char* text : {"10Gb/s", "10GB"})
+    EXPECT_THAT(get_message(parse_link_rate(text).status()), HasSubstr("ambiguous"));
   for (const char* text : {"", "1000", "10G", "-1Gbit"}) EXPECT_FALSE(parse_link_rate(text).ok()) << text;
   EXPECT_EQ(format_link_rate(31.25e6), "250 Mbit/s");
 }

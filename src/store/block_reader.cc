@@ -169,7 +169,9 @@ Task<Result<std::vector<Buffer>>> BlockReader::retry_reads(RunList runs, Status 
     RetriedRun retried(scheduler_, run);
     retried_runs_.push_back(retried);
     const TimePoint start_time = scheduler_.get_time();
-    Result<std::optional<Buffer>> data = co_await retry_read(device_, run, error);
+    const JoinedDevice::Location location = device_.locate_offset(to_byte_count(run.address));
+    Result<std::optional<Buffer>> data =
+        co_await retry_read(location.device, {location.offset / kBlockBytes, run.block_count}, error);
     if (!data.ok()) {
       if (outage_timer_.record_failure(scheduler_.get_time())) handle_device_failure_(error);
       co_return error;

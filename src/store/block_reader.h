@@ -2,6 +2,7 @@
 
 #include "store/format/keyed_checksum.h"
 #include "store/index/page_loader.h"
+#include "store/joined_device.h"
 #include "store/outage_timer.h"
 #include "store/write_back_cache.h"
 
@@ -14,7 +15,7 @@ class BlockReader {
   enum class ChecksumType { kCrc32c, kStored };
 
   // Calls `handle_device_failure` once the device has failed as a whole for too long.
-  BlockReader(Scheduler& scheduler, Device& device, const BlockIndex& index, const WriteBackCache& cache,
+  BlockReader(Scheduler& scheduler, JoinedDevice& device, const BlockIndex& index, const WriteBackCache& cache,
               BlockReclaimer& reclaimer, PageLoader& loader, const SecretKey& checksum_key,
               std::function<void(const Status&)> handle_device_failure)
       : scheduler_(scheduler),
@@ -54,7 +55,7 @@ class BlockReader {
   Task<Result<std::vector<Buffer>>> retry_reads(RunList runs, Status error);
 
   Scheduler& scheduler_;
-  Device& device_;
+  JoinedDevice& device_;
   const BlockIndex& index_;
   const WriteBackCache& cache_;
   BlockReclaimer& reclaimer_;

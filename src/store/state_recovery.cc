@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "store/index/checkpoint_loader.h"
+#include "store/joined_device.h"
 #include "store/journal/journal_recovery.h"
 #include "store/migration.h"
 #include "store/recovery_device.h"
@@ -13,7 +14,7 @@ namespace {
 
 Task<Status> convert_format(Scheduler& scheduler, Device& device, Superblock& superblock) {
   log_info("converting the device from disk format {} to {}", superblock.format_version, kFormatVersion);
-  const Geometry geometry = compute_geometry(superblock.device_bytes, superblock.format_version);
+  const Geometry geometry = superblock.compute_geometry();
   const Result<LoadedCheckpoint> checkpoint =
       co_await load_checkpoint(device, geometry, superblock.checkpoint, UINT64_MAX);
   FEDPOOL_CO_RETURN_IF_ERROR(checkpoint.status());
@@ -25,9 +26,14 @@ Task<Status> convert_format(Scheduler& scheduler, Device& device, Superblock& su
 
 }  // namespace
 
-Task<Result<std::unique_ptr<StoreState>>> recover_state(Scheduler& scheduler, Device& backing_device,
+Task<Result<std::unique_ptr<StoreState>>> recover_state(Scheduler& scheduler, Device& data_device, Device* log_device,
                                                         Superblock& superblock, uint64_t memory_limit_bytes) {
-  RecoveryDevice device(backing_device);
+  // Each device by itself tells whether it has an unreadable block or fails as a whole.
+  RecoveryDevice tolerant_data_device(data_device);
+  std::optional<RecoveryDevice> tolerant_log_device;
+  if (superblock.log_block_count > 0) tolerant_log_device.emplace(*log_device);
+  JoinedDevice device(tolerant_data_device, tolerant_log_device ? &*tolerant_log_device : nullptr,
+                      superblock.compute_geometry());
   // A killed process may have left writes in the device's volatile cache.
   FEDPOOL_CO_RETURN_IF_ERROR(co_await device.sync());
   const bool is_converted = superblock.format_version < kMinPagedFormatVersion;
@@ -35,7 +41,7 @@ Task<Result<std::unique_ptr<StoreState>>> recover_state(Scheduler& scheduler, De
     FEDPOOL_CO_RETURN_IF_ERROR(co_await convert_format(scheduler, device, superblock));
     malloc_trim(0);  // The conversion ignores `memory_limit_bytes`.
   }
-  const Geometry geometry = compute_geometry(superblock.device_bytes);
+  const Geometry geometry = compute_geometry(superblock.device_bytes, kFormatVersion, superblock.log_block_count);
   Result<LoadedCheckpoint> checkpoint =
       co_await load_checkpoint(device, geometry, superblock.checkpoint, memory_limit_bytes);
   FEDPOOL_CO_RETURN_IF_ERROR(checkpoint.status());

@@ -6,6 +6,7 @@
 #include "base/quantity.h"
 #include "store/admission.h"
 #include "store/block_reader.h"
+#include "store/format/log_label.h"
 #include "store/index/index_reader.h"
 #include "store/journal/commit_pipeline.h"
 #include "store/state_recovery.h"
@@ -43,13 +44,15 @@ Status validate_write(const BlockWrite& write) {
   return absl::OkStatus();
 }
 
+static_assert(kMaxLogDeviceBytes <= to_byte_count(kMaxLogBlocks));
+
 Task<Status> return_status(Status status) { co_return status; }
 
 class DeviceStore final : public Store {
  public:
   DeviceStore(Scheduler& scheduler, Device& device, const Superblock& superblock, bool is_newly_formatted,
               std::unique_ptr<StoreState> state, StoreOptions options)
-      : geometry_(compute_geometry(superblock.device_bytes, superblock.format_version)),
+      : geometry_(superblock.compute_geometry()),
         server_id_(superblock.server_id),
         is_newly_formatted_(is_newly_formatted),
         keyed_checksum_(superblock.checksum_key),
@@ -227,20 +230,26 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   }
 
   Superblock superblock = existing->value_or(Superblock{.device_bytes = device_bytes});
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await check_log_device(options.log_device, superblock));
   Result<std::unique_ptr<StoreState>> state;
   if (existing->has_value()) {
-    state = co_await recover_state(runtime, device, superblock, options.memory_limit_bytes);
+    state = co_await recover_state(runtime, device, options.log_device, superblock, options.memory_limit_bytes);
     FEDPOOL_CO_RETURN_IF_ERROR(state.status());
   } else {
     state = std::make_unique<StoreState>(compute_geometry(device_bytes), options.memory_limit_bytes);
     superblock.server_id = runtime.get_random().draw_id<ServerId>();
+  }
+  const JournalKey previous_key = superblock.log_block_count > 0 ? superblock.journal_key : JournalKey{};
+  if (options.log_device != nullptr && superblock.log_block_count == 0) {
+    superblock.log_block_count =
+        std::min({options.log_device->get_size_bytes(), device_bytes, kMaxLogDeviceBytes}) / kBlockBytes - kLogLabelCount;
   }
   // The new key invalidates whatever the previous run wrote past the end of its journal.
   runtime.fill_secure_random(superblock.journal_key);
   if ((superblock.required_features & kKeyedChecksumsFeature) == 0) superblock.checksum_key = superblock.journal_key;
   superblock.format_version = kFormatVersion;
   superblock.required_features = kSupportedFeatures;
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device, superblock));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_labels(device, options.log_device, superblock, previous_key));
   co_return std::make_unique<DeviceStore>(runtime, device, superblock, !existing->has_value(), *std::move(state),
                                           std::move(options));
 }

@@ -13,6 +13,9 @@ namespace fedpool::store {
 
 inline constexpr uint64_t kMinDeviceBytes = 4 * kMiB;
 inline constexpr uint64_t kMaxDeviceBytes = 256 * kTiB;
+inline constexpr uint64_t kMinLogDeviceBytes = kMiB;
+// A store uses no more of a log device.
+inline constexpr uint64_t kMaxLogDeviceBytes = 128 * kMiB;
 
 uint64_t get_min_memory_bytes(uint64_t device_bytes);
 
@@ -21,6 +24,9 @@ struct StoreOptions {
   // page is lost. The server must stop: every pending and later change fails with kUnavailable. The callback may
   // destroy the store.
   std::function<void(const Status&)> handle_fatal_error;
+  // An optional second device for the commits, which leaves the data device only their write-backs. It must outlive the
+  // store. Once a store has opened with one, it needs that one. See journal/log-device.md.
+  Device* log_device = nullptr;
   BackgroundPacing pacing;
   // Whether the server sells writes below their cost. A saturated device then makes strays up to a higher fill, instead
   // of delaying commits until the log has space.
@@ -70,7 +76,8 @@ Task<Result<std::optional<StoreLabel>>> read_label(Device& device);
 // `runtime` and `device` must outlive the store.
 // Writes nothing if it fails with one of these codes:
 //   kInvalidArgument     the device size is outside [kMinDeviceBytes, kMaxDeviceBytes];
-//   kFailedPrecondition  foreign data, an unknown format version, or a size below the formatted one;
+//   kFailedPrecondition  foreign data, an unknown format version, a size below the formatted one, or a log device that is missing,
+//                        of another store or from another run;
 //   kDataLoss            corrupt metadata that has no intact copy.
 Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options);
 

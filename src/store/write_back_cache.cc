@@ -35,7 +35,12 @@ void WriteBackCache::erase_entry(Entry& entry) {
   entries_.erase(Key(entry.key));
 }
 
+void WriteBackCache::report_orphan(const Entry& entry) {
+  handle_orphan({entry.key.first, {entry.key.second, entry.key.second + 1}});
+}
+
 void WriteBackCache::drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs) {
+  report_orphan(entry);
   release_home(entry, freed_runs);
   erase_entry(entry);
 }
@@ -73,11 +78,11 @@ void WriteBackCache::assign_home(Entry& entry, BlockAddress vacant_home, const S
     entry.home = vacant_home;
     entry.reserving_commit_number = 0;
     set_state(entry, kIdle);
-  } else if (previous.has_data() && entries_by_awaited_home_.emplace(previous.address, &entry).second) {
+  } else if (previous.has_data() && !log_device_region_.contains(previous.get_run()) && entries_by_awaited_home_.emplace(previous.address, &entry).second) {
     entry.home = previous.address;
     set_state(entry, kAwaitingHome);
   } else {
-    set_state(entry, kClean);
+    set_state(entry, kHomeless);
   }
 }
 
@@ -111,20 +116,42 @@ void WriteBackCache::add_write(const Change& change, bool caches_all, std::vecto
   }
 }
 
-void WriteBackCache::replace_awaited_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run) {
+void WriteBackCache::abandon_awaited_home(Entry& entry) {
+  entries_by_awaited_home_.erase(std::exchange(entry.home, kNoAddress));
+  set_state(entry, kHomeless);
+}
+
+void WriteBackCache::abandon_awaited_homes(BlockRun run) {
+  for (BlockAddress address = run.address; address < run.get_end(); ++address) {
+    const auto position = entries_by_awaited_home_.find(address);
+    if (position != entries_by_awaited_home_.end()) abandon_awaited_home(*position->second);
+  }
+}
+
+void WriteBackCache::abandon_awaited_homes(size_t max_count) {
+  // Adjacent blocks get their homes together.
+  for (Key next_key; counts_[kAwaitingHome] > 0; ++next_key.second) {
+    Entry& entry = queues_[kAwaitingHome].front();
+    if (counts_[kAwaitingHome] <= max_count && (entry.key != next_key || entry.key.second % kCellBlocks == 0)) break;
+    next_key = entry.key;
+    abandon_awaited_home(entry);
+  }
+}
+
+void WriteBackCache::assign_other_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run) {
   absl::InlinedVector<Entry*, kCellBlocks> group;
-  const auto [object_id, begin] = queues_[kAwaitingHome].front().key;
-  for (Entry& entry : queues_[kAwaitingHome]) {
+  const auto [object_id, begin] = queues_[kHomeless].front().key;
+  for (Entry& entry : queues_[kHomeless]) {
     if (group.size() == kCellBlocks || entry.key != Key{object_id, begin + group.size()}) break;
     group.push_back(&entry);
   }
   const std::optional<BlockRun> run = allocate_run(group.size());
   if (run) group.resize(run->block_count);
   for (uint64_t offset = 0; Entry * entry : group) {
-    entries_by_awaited_home_.erase(entry->home);
     entry->home = run ? run->address + offset++ : kNoAddress;
     entry->reserving_commit_number = 0;
     set_state(*entry, run ? kIdle : kClean);
+    if (!run) report_orphan(*entry);
   }
 }
 

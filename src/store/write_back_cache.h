@@ -39,16 +39,24 @@ class WriteBackCache {
     bool includes_moves;
   };
 
-  explicit WriteBackCache(const BlockIndex& index) : index_(index) {}
+  // No block of `log_device_region` becomes a home.
+  WriteBackCache(const BlockIndex& index, BlockRun log_device_region)
+      : index_(index), log_device_region_(log_device_region) {}
+
+  // Is called for each block that loses its home before it is there.
+  std::function<void(ObjectRange)> handle_orphan = [](ObjectRange) {};
 
   // Caches the logged blocks of `change`, which has just been applied, and the others if `caches_all`. Appends the
   // homes that are not used to `freed_runs`.
   void add_write(const Change& change, bool caches_all, std::vector<BlockRun>& freed_runs);
   // Removes the awaited homes from `freed_runs`, the blocks that the commit with `commit_number` has freed.
   void reserve_homes(uint64_t commit_number, std::vector<BlockRun>& freed_runs);
-  // Gives the oldest adjacent entries that await their homes other ones, because the replaced blocks are retained.
-  // `allocate_run` takes a maximum length.
-  void replace_awaited_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run);
+  // Both make entries homeless, because the blocks that they have replaced are retained: those that await a block of
+  // `run`, and the oldest ones beyond `max_count`.
+  void abandon_awaited_homes(BlockRun run);
+  void abandon_awaited_homes(size_t max_count);
+  // Gives the oldest adjacent homeless entries new homes. `allocate_run` takes a maximum length.
+  void assign_other_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run);
 
   // Makes the allocated, reusable block at `home` the home of `block`, unless `block` has changed or is being written
   // back. Appends the home that is not used to `freed_runs`.
@@ -73,8 +81,8 @@ class WriteBackCache {
   [[nodiscard]] size_t get_block_count() const { return entries_.size(); }
   // Returns the reserved or awaited home of the block, if the cache has it at `version`.
   [[nodiscard]] std::optional<BlockAddress> find_home(ObjectId object_id, uint64_t block_index, Version version) const;
-  [[nodiscard]] size_t get_home_count() const { return entries_.size() - counts_[kClean] - counts_[kAwaitingHome]; }
-  [[nodiscard]] size_t get_awaiting_count() const { return counts_[kAwaitingHome]; }
+  [[nodiscard]] size_t get_home_count() const { return entries_.size() - counts_[kClean] - counts_[kAwaitingHome] - counts_[kHomeless]; }
+  [[nodiscard]] bool has_homeless_block() const { return counts_[kHomeless] > 0; }
   [[nodiscard]] size_t get_waiting_move_count() const { return counts_[kMoving]; }
   // Returns the number of blocks whose write-back has not started.
   [[nodiscard]] size_t get_idle_block_count() const { return counts_[kIdle]; }
@@ -85,6 +93,7 @@ class WriteBackCache {
 
   enum State : uint8_t {
     kAwaitingHome,
+    kHomeless,
     kIdle,
     kMoving,
     kWritingBack,
@@ -103,7 +112,7 @@ class WriteBackCache {
     uint32_t checksum = 0;
     std::array<uint8_t, kBlockBytes> data;
 
-    [[nodiscard]] bool has_home() const { return state != kClean; }
+    [[nodiscard]] bool has_home() const { return state != kClean && state != kHomeless; }
     [[nodiscard]] bool owns_home() const { return has_home() && state != kAwaitingHome; }
     [[nodiscard]] bool has_write_in_flight() const { return state == kWritingBack || state == kWritingBackOldData; }
   };
@@ -113,6 +122,8 @@ class WriteBackCache {
   // Returns nullptr if the eviction is complete.
   Entry* find_victim(Eviction eviction);
   void release_home(Entry& entry, std::vector<BlockRun>& freed_runs);
+  void abandon_awaited_home(Entry& entry);
+  void report_orphan(const Entry& entry);
   void erase_entry(Entry& entry);
   // Sets the home of `entry`, whose block had `previous` and is now in the log.
   void assign_home(Entry& entry, BlockAddress vacant_home, const StoredExtent& previous,
@@ -128,6 +139,7 @@ class WriteBackCache {
   Entry* find_neighbor(const Entry& entry, int step);
 
   const BlockIndex& index_;
+  const BlockRun log_device_region_;
   std::array<IntrusiveList<Entry>, kStateCount> queues_;
   std::array<size_t, kStateCount> counts_{};
   // Never iterated, because its order differs between runs.

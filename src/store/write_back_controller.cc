@@ -47,7 +47,7 @@ WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, c
           std::min(geometry.data.block_count / kDeviceBlocksPerCachedBlock,
                    compute_memory_budget(geometry, options.memory_limit_bytes).write_back_bytes / kBlockBytes)),
       handle_result_(std::move(handle_result)),
-      cache_(index),
+      cache_(index, geometry.log),
       idle_timer_(scheduler, [this] { check_idleness(); }) {}
 
 double WriteBackController::compute_fill_fraction() const {
@@ -56,22 +56,22 @@ double WriteBackController::compute_fill_fraction() const {
 }
 
 bool WriteBackController::does_log_overwrites() const {
-  return options_.uses_write_back && compute_fill_fraction() >= kMinFillFraction;
+  return options_.uses_write_back && (geometry_.has_log_device() || compute_fill_fraction() >= kMinFillFraction);
 }
 
 bool WriteBackController::does_place_new_data() const {
-  return options_.uses_write_back && compute_fill_fraction() >= kMinPlacedFillFraction;
+  return options_.uses_write_back && (geometry_.has_log_device() || compute_fill_fraction() >= kMinPlacedFillFraction);
 }
 
 bool WriteBackController::may_log() const {
-  return compute_fill_fraction() >=
+  return geometry_.has_log_device() || compute_fill_fraction() >=
              (options_.is_oversold() ? kMinOversoldUrgentFillFraction : kMinUrgentFillFraction) ||
-         cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_cell_blocks());
+         cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_log_blocks());
 }
 
 // The log thus takes at most about two thirds of the cells that it could have.
 size_t WriteBackController::get_limit_blocks() const {
-  return std::min(memory_blocks_, 2 * allocator_.count_cell_blocks() + kCellBlocks);
+  return std::min(memory_blocks_, 2 * allocator_.count_log_blocks() + kCellBlocks);
 }
 
 bool WriteBackController::can_move_blocks() const { return cache_.get_waiting_move_count() < kMaxWaitingMoves; }
@@ -83,9 +83,18 @@ void WriteBackController::move_blocks(std::span<const WriteBackCache::Block> blo
   handle_result_(absl::OkStatus());
 }
 
+bool WriteBackController::prepare_log_blocks(uint64_t block_count) {
+  // A commit needs a block for its tail, and its whole cells need none.
+  const uint64_t min_blocks = std::min({block_count, 4 * kCellBlocks, geometry_.log.block_count / 4}) + 1;
+  const bool is_ready = !geometry_.has_log_device() || block_count == 0 || allocator_.count_log_blocks() >= min_blocks ||
+                        (cache_.get_home_count() == 0 && !reclaimer_.has_deferred_frees());
+  if (!is_ready) request_blocks();
+  return is_ready;
+}
+
 bool WriteBackController::is_backlogged() const {
   const size_t max_blocks = std::min(memory_blocks_ + std::min(kMaxExcessBlocks, memory_blocks_ / 8),
-                                     kBacklogFactor * allocator_.count_cell_blocks() + 2 * kCellBlocks);
+                                     kBacklogFactor * allocator_.count_log_blocks() + 2 * kCellBlocks);
   return cache_.get_home_count() >= max_blocks && (urgent_count_ > 0 || reclaimer_.is_delayed_by_reads());
 }
 
@@ -109,7 +118,7 @@ void WriteBackController::check_idleness() {
 
 WriteBackCache::Eviction WriteBackController::get_paced_eviction() const {
   const size_t max_blocks =
-      std::min(memory_blocks_ - memory_blocks_ / kHeadroomDivisor, allocator_.count_cell_blocks() / 2) +
+      std::min(memory_blocks_ - memory_blocks_ / kHeadroomDivisor, allocator_.count_log_blocks() / 2) +
       paced_count_ * kExcessBlocksPerWriteBack;
   return {.max_blocks = is_draining_ && paced_count_ == 0 ? 0 : max_blocks, .includes_moves = true};
 }
@@ -128,9 +137,10 @@ bool WriteBackController::prepare_write_back(WriteBackCache::Eviction eviction) 
 
 void WriteBackController::start_write_backs() {
   if (!cache_.drop_clean_entries(is_draining_ ? 0 : memory_blocks_)) idle_timer_.start_after(kIdlePeriod);
-  while (cache_.get_awaiting_count() > std::max(get_limit_blocks() / 2, kMinAwaitingBlocks)) {
+  cache_.abandon_awaited_homes(std::max(get_limit_blocks() / 2, kMinAwaitingBlocks));
+  while (cache_.has_homeless_block()) {
     FEDPOOL_COVER("store.retained_home_replaced");
-    cache_.replace_awaited_homes(std::bind_front(&BlockAllocator::allocate_stray_run, &allocator_));
+    cache_.assign_other_homes(std::bind_front(&BlockAllocator::allocate_stray_run, &allocator_));
   }
   // More would only queue in the device, ahead of the tenants.
   const size_t max_urgent_count = options_.profile.get_parallelism() + 1;

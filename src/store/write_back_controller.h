@@ -12,7 +12,7 @@ namespace fedpool::store {
 // These wait for a permit until the log is almost full.
 //
 // A write-back is a second device write. A half-empty device has enough holes for strays at a lower cost, so its
-// overwrites do not use the log.
+// overwrites do not use the log, unless that has a device of its own.
 class WriteBackController {
  public:
   // `handle_result` runs after each write-back, with the status of its device write, and when a move is ready.
@@ -29,6 +29,8 @@ class WriteBackController {
   void handle_write(const Change& change, std::vector<BlockRun>& freed_runs);
   // Makes the next start_write_backs() empty the log without permits, because a commit waits for free blocks.
   void request_blocks() { is_short_of_blocks_ = true; }
+  // Returns false if a commit of `block_count` blocks should wait until write-backs have freed some of the log device.
+  bool prepare_log_blocks(uint64_t block_count);
   void start_write_backs();
 
   // Moves `blocks` to the allocated blocks from `address` on; see WriteBackCache::move_block.

@@ -11,7 +11,6 @@ constexpr uint64_t kHolesPerLogBlock = 2;
 constexpr uint64_t kMinLogBlocks = 2 * kCellBlocks;
 // Reservations may reduce it to this part, because each that fails makes strays.
 constexpr uint64_t kMinLogDivisor = 1024;
-constexpr uint64_t kMaxLogBlocks = 32768;
 // With this share of the device free, strays may take cells however few are left.
 constexpr double kAmpleFreeShare = 0.45;
 constexpr uint64_t kReservationMemoryBytes = 64;
@@ -28,7 +27,17 @@ BlockAllocator::BlockAllocator(const Geometry& geometry, const BlockIndex& index
                              kReservationMemoryBytes),
       free_space_(geometry.data, index.get_used_blocks()),
       page_space_(geometry.index_pages, index.get_used_blocks()),
+      log_space_(geometry.log, index.get_used_blocks()),
       tail_areas_(geometry, free_space_) {}
+
+void BlockAllocator::free_run(BlockRun run) {
+  (geometry_.data.contains(run) ? free_space_ : geometry_.log.contains(run) ? log_space_ : page_space_).mark_free(run);
+}
+
+void BlockAllocator::free_tail(BlockAddress tail_address) {
+  const BlockRun tail{tail_address, 1};
+  geometry_.log.contains(tail) ? log_space_.mark_free(tail) : tail_areas_.unpin_tail(tail_address);
+}
 
 bool BlockAllocator::prepare_blocks(uint64_t block_count) {
   const auto is_sufficient = [&] { return free_space_.get_free_block_count() >= block_count; };
@@ -69,6 +78,7 @@ bool BlockAllocator::may_strays_take_cells() const {
 // On a full device that has more free cells than holes, the holes are mostly those of the log.
 TailAreas::StraySource BlockAllocator::get_stray_source() const {
   if (!may_strays_take_cells()) return TailAreas::StraySource::kHoles;
+  if (geometry_.has_log_device()) return TailAreas::StraySource::kAny;
   const bool is_ample =
       geometry_.data.block_count - index_.get_data_block_count() >= kAmpleFreeShare * geometry_.data.block_count;
   return is_ample ? TailAreas::StraySource::kAny : TailAreas::StraySource::kCells;
@@ -187,16 +197,24 @@ BlockAddress BlockAllocator::allocate_commit(std::span<const Segment> segments) 
   }
   std::optional<BlockRun> inline_run;
   BlockUse inline_use{};
+  std::array<RunList, kBlockUseCount> runs_by_use;
+  if (uint64_t& log_count = block_counts[static_cast<size_t>(BlockUse::kLog)];
+      log_count < log_space_.get_free_block_count()) {
+    RunList& runs = runs_by_use[static_cast<size_t>(inline_use = BlockUse::kLog)];
+    log_space_.take_fewest_runs(log_count + 1, runs);
+    inline_run = {runs.back().address, runs.back().block_count - 1};
+    runs.pop_back();
+    log_count = inline_run->block_count;
+  }
   for (const BlockUse use : {BlockUse::kLog, BlockUse::kStray, BlockUse::kCell}) {
     const uint64_t block_count = block_counts[static_cast<size_t>(use)];
     if (!inline_run && block_count > 0) inline_run = allocate_inline_run(inline_use = use, block_count);
   }
-  std::array<RunList, kBlockUseCount> runs_by_use;
   for (const BlockUse use : {BlockUse::kCell, BlockUse::kLog, BlockUse::kStray}) {
     const auto index = static_cast<size_t>(use);
     const bool is_inline = inline_run && use == inline_use;
     allocate_runs(use, block_counts[index] - (is_inline ? inline_run->block_count : 0), runs_by_use[index]);
-    if (is_inline) runs_by_use[index].push_back(*inline_run);
+    if (is_inline && inline_run->block_count > 0) runs_by_use[index].push_back(*inline_run);
   }
   const BlockAddress tail_address = inline_run ? inline_run->get_end() : kNoAddress;
 

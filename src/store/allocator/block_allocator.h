@@ -25,6 +25,8 @@ struct Segment {
 // Owns the free space, and places the data and the journal tail of a commit in few device requests. Performs no I/O.
 //
 // A cell of an object that is only partly written has a reservation, which keeps the rest of its device cell free.
+// A log device takes the log and the tails, unless it is full.
+//
 // Reservations are not stored, and yield to any commit that needs their blocks.
 class BlockAllocator {
  public:
@@ -52,13 +54,17 @@ class BlockAllocator {
   // Returns one run of up to `max_blocks`, or nullopt if no block is free.
   std::optional<BlockRun> allocate_stray_run(uint64_t max_blocks);
 
-  void free_run(BlockRun run) { (geometry_.data.contains(run) ? free_space_ : page_space_).mark_free(run); }
+  void free_run(BlockRun run);
   FreeSpaceMap& get_page_space() { return page_space_; }
   FreeSpaceMap& get_data_space() { return free_space_; }
-  void free_tail(BlockAddress tail_address) { tail_areas_.unpin_tail(tail_address); }
+  void free_tail(BlockAddress tail_address);
   [[nodiscard]] std::vector<BlockRun> list_tail_areas() const { return tail_areas_.list_areas(); }
   // Returns the size of the free cells, those in tail areas included.
   [[nodiscard]] uint64_t count_cell_blocks() const;
+  // Returns by how much the log can grow: the free blocks of the log device, or else the free cells.
+  [[nodiscard]] uint64_t count_log_blocks() const {
+    return geometry_.has_log_device() ? log_space_.get_free_block_count() : count_cell_blocks();
+  }
 
  private:
   struct Reservation {
@@ -83,6 +89,7 @@ class BlockAllocator {
   const size_t max_reservation_count_;
   FreeSpaceMap free_space_;
   FreeSpaceMap page_space_;
+  FreeSpaceMap log_space_;  // Of the log device. Recovery scans all of it, so a tail may be anywhere there.
   TailAreas tail_areas_;
   absl::btree_map<CellId, Reservation> reservations_;
   CellId swept_cell_id_;

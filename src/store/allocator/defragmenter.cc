@@ -24,7 +24,7 @@ Defragmenter::Defragmenter(Scheduler& scheduler, const BlockIndex& index, BlockA
       loader_(loader),
       write_back_(write_back),
       pacing_(options.pacing),
-      reader_(reader),
+      mover_(scheduler, allocator, reader, write_back, options.pacing, BackgroundPriority::kOptional),
       last_write_time_(scheduler.get_time()),
       stray_count_(index.get_data_block_count()),
       pass_due_(scheduler) {
@@ -56,14 +56,15 @@ Task<> Defragmenter::run_passes() {
 Task<> Defragmenter::run_pass() {
   // A new home for a sparse cell would mostly consist of holes.
   const auto needs_move = [&](const CellLayout& layout) {
-    return !layout.is_contiguous() && (layout.is_dense() || is_home_vacant(layout));
+    return !layout.is_contiguous() && (layout.is_dense() || mover_.is_home_vacant(layout));
   };
   IndexCursor cursor;
+  // A move may fail, so it counts as a stray, and another pass follows one that has moved much.
   while (const std::optional<CellLayout> layout = co_await find_cell(cursor, needs_move)) {
-    if (is_home_vacant(*layout)) {
-      co_await gather_cell(*layout, layout->base);
+    if (mover_.is_home_vacant(*layout)) {
+      stray_count_ += co_await mover_.gather_cell(*layout, layout->base);
     } else if (allocator_.has_spare_cell()) {
-      co_await gather_cell(*layout, std::nullopt);
+      stray_count_ += co_await mover_.gather_cell(*layout, std::nullopt);
     } else {
       if (!co_await make_spare_cell()) co_return;
       cursor.block_index = layout->blocks.begin;
@@ -103,30 +104,6 @@ Task<std::optional<CellLayout>> Defragmenter::find_cell(IndexCursor& cursor,
   }
 }
 
-bool Defragmenter::is_home_vacant(const CellLayout& layout) const {
-  for (uint64_t offset = 0; offset < kCellBlocks && layout.has_home(); ++offset) {
-    const bool is_stray = layout.addresses[offset] != kNoAddress && layout.addresses[offset] != layout.base + offset;
-    if (is_stray && !allocator_.is_vacant({layout.object_id, layout.blocks.begin}, layout.base, offset)) return false;
-  }
-  return layout.has_home();
-}
-
-Task<> Defragmenter::gather_cell(const CellLayout& layout, std::optional<BlockAddress> base) {
-  FEDPOOL_COVER("store.cell_gathered");
-  const CellId cell_id{layout.object_id, layout.blocks.begin};
-  const BlockList blocks = co_await read_blocks(
-      layout, [&](uint64_t offset) { return !base || layout.addresses[offset] != *base + offset; });
-  if (!base && allocator_.reserve_cell(cell_id)) base = allocator_.find_reservation(cell_id);
-  if (!base) co_return;
-  for (const WriteBackCache::Block& block : blocks) {
-    const uint64_t offset = block.block_index - layout.blocks.begin;
-    if (!allocator_.is_vacant(cell_id, *base, offset)) continue;
-    allocator_.take_vacant_block(cell_id, *base, offset);
-    write_back_.move_blocks({&block, 1}, *base + offset);
-    ++stray_count_;  // A move may fail, so another pass follows one that has moved much.
-  }
-}
-
 Task<bool> Defragmenter::make_spare_cell() {
   FreeSpaceMap& free_space = allocator_.get_data_space();
   for (uint64_t searched_blocks = 0; !allocator_.has_spare_cell();) {
@@ -151,47 +128,11 @@ Task<> Defragmenter::evacuate_zone(BlockRun zone) {
   };
   IndexCursor cursor;
   while (const std::optional<CellLayout> layout = co_await find_cell(cursor, needs_move)) {
-    const BlockList blocks =
-        co_await read_blocks(*layout, [&](uint64_t offset) { return is_in_zone(layout->addresses[offset]); });
-    for (std::span remainder(blocks); !remainder.empty();) {
-      const std::optional<BlockRun> run = allocator_.allocate_stray_run(remainder.size());
-      if (!run) break;
-      write_back_.move_blocks(remainder.first(run->block_count), run->address);
-      remainder = remainder.subspan(run->block_count);
-    }
+    co_await mover_.displace_blocks(*layout, [&](uint64_t offset) { return is_in_zone(layout->addresses[offset]); });
   }
   // Lets the last moves be committed and confirmed, which frees their blocks.
   co_await sleep_for(scheduler_, kPollInterval);
   free_space.withhold_zone({});
-}
-
-Task<Defragmenter::BlockList> Defragmenter::read_blocks(const CellLayout& layout,
-                                                        std::function<bool(uint64_t)> is_selected) {
-  while (!write_back_.can_move_blocks()) co_await sleep_for(scheduler_, kScanPause);
-  const auto is_read = [&](uint64_t offset) { return layout.addresses[offset] != kNoAddress && is_selected(offset); };
-  BlockList blocks;
-  for (uint64_t first = 0, end = 0; first < kCellBlocks; first = std::max(end, first + 1)) {
-    uint64_t byte_count = 0;
-    for (end = first; end < kCellBlocks && is_read(end); ++end) {
-      const bool is_adjacent = end > first && layout.addresses[end] == layout.addresses[end - 1] + 1;
-      if (is_adjacent && (end - first) * kBlockBytes < byte_count) continue;
-      if (byte_count >= pacing_.get_max_request_bytes()) break;
-      byte_count += kIoUnitBytes;
-    }
-    if (end == first) continue;
-    const BlockRange piece{layout.blocks.begin + first, layout.blocks.begin + end};
-    const BackgroundPermit permit = co_await pacing_.acquire_permit(byte_count, BackgroundPriority::kOptional);
-    const Result<BlockData> result =
-        co_await reader_.read_blocks(layout.object_id, piece, BlockReader::ChecksumType::kStored);
-    if (!result.ok()) continue;
-    for (const Extent& extent : result->extents) {
-      for (uint64_t index = extent.blocks.begin; index < extent.blocks.end && !extent.is_zero; ++index) {
-        blocks.push_back({layout.object_id, index, extent.version, result->checksums[index - piece.begin],
-                          slice_blocks(result->data, index - piece.begin, 1)});
-      }
-    }
-  }
-  co_return blocks;
 }
 
 }  // namespace fedpool::store

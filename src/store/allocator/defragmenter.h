@@ -1,7 +1,7 @@
 #pragma once
 
 #include "runtime/condition.h"
-#include "store/allocator/cell_layout.h"
+#include "store/allocator/block_mover.h"
 #include "store/block_reader.h"
 #include "store/write_back_controller.h"
 
@@ -11,8 +11,7 @@ namespace fedpool::store {
 // was half empty, from the log at a crash, and from older format versions.
 //
 // A pass visits the cells of all objects. If a cell lacks a home, the pass moves it to a free one. It makes free cells
-// by evacuating zones of the device into the holes elsewhere. A block is moved by giving it a new home in the
-// WriteBackCache.
+// by evacuating zones of the device into the holes elsewhere. 
 //
 // It runs only where the result lasts: while overwrites use the log, or while there are none.
 class Defragmenter {
@@ -24,23 +23,15 @@ class Defragmenter {
   void handle_commit(uint64_t stray_count);
 
  private:
-  using BlockList = std::vector<WriteBackCache::Block>;
-
   Task<> run_passes();
   Task<> run_pass();
   [[nodiscard]] bool is_pass_due() const;
   [[nodiscard]] bool may_run() const;
   // Returns the next cell with data for which `is_selected` is true. Pauses to limit its CPU time.
   Task<std::optional<CellLayout>> find_cell(IndexCursor& cursor, std::function<bool(const CellLayout&)> is_selected);
-  // Whether the strays of `layout` can move to its present home.
-  [[nodiscard]] bool is_home_vacant(const CellLayout& layout) const;
-  // Moves the blocks of `layout` that are not yet in the device cell at `base`, or else in a new one.
-  Task<> gather_cell(const CellLayout& layout, std::optional<BlockAddress> base);
   // Evacuates zones until a cell is spare. Returns false if one round over the device does not achieve that.
   Task<bool> make_spare_cell();
   Task<> evacuate_zone(BlockRun zone);
-  // Reads the blocks whose offset `is_selected`, and skips the unreadable ones.
-  Task<BlockList> read_blocks(const CellLayout& layout, std::function<bool(uint64_t offset)> is_selected);
 
   Scheduler& scheduler_;
   const BlockIndex& index_;
@@ -48,7 +39,7 @@ class Defragmenter {
   PageLoader& loader_;
   WriteBackController& write_back_;
   const BackgroundPacing& pacing_;
-  BlockReader& reader_;
+  BlockMover mover_;
   TimePoint last_write_time_;
   uint64_t stray_count_;             // Since the start of the last pass, at most.
   uint64_t scanned_cell_count_ = 0;  // Since the last pause.

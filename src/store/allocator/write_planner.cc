@@ -98,7 +98,7 @@ std::optional<Segment> WritePlanner::plan_segment(Change& change, BlockRange blo
     if (home == kNoAddress || (is_scattered && !layout.has_home())) return std::nullopt;
   }
   // Without free cells the log takes holes, and then pays only if it keeps a cell contiguous.
-  const bool has_log = allocator_.count_cell_blocks() >= kCellBlocks;
+  const bool has_log = allocator_.count_log_blocks() >= kCellBlocks;
   const bool may_log = write_back_.may_log() && (has_log || layout.has_home());
   const bool is_direct = (is_long || !may_log) && is_vacant.count() == blocks.size();
   if (!is_direct && !may_log) return std::nullopt;

@@ -34,7 +34,7 @@ LeafRecord read_leaf_record(const Geometry& geometry, Decoder& decoder) {
   if (decoder.read_varint(1) == 1) {
     record.page = {read_page_location(geometry, decoder), read_version(decoder)};
   }
-  record.recent = read_extents(record.begin, geometry.data, decoder);
+  record.recent = read_extents(record.begin, geometry.get_block_region(), decoder);
   return record;
 }
 
@@ -48,7 +48,7 @@ UndoRecord read_undo_record(BlockRun data_region, Decoder& decoder) {
 
 BitmapRecord read_bitmap_record(const Geometry& geometry, Decoder& decoder) {
   decoder.read_varint(0);
-  BitmapRecord record{decoder.read_varint((geometry.data.get_end() - 1) / BitmapRecord::kBlockCount)};
+  BitmapRecord record{decoder.read_varint((geometry.get_block_region().get_end() - 1) / BitmapRecord::kBlockCount)};
   for (uint64_t& word : record.words) word = decoder.read_fixed<uint64_t>();
   return record;
 }
@@ -124,13 +124,13 @@ std::optional<CheckpointRecord> decode_checkpoint_record(ByteSpan bytes, const G
     case RecordType::kLeaf:
       return finish_record<CheckpointRecord>(read_leaf_record(geometry, decoder), decoder);
     case RecordType::kUndo:
-      return finish_record<CheckpointRecord>(read_undo_record(geometry.data, decoder), decoder);
+      return finish_record<CheckpointRecord>(read_undo_record(geometry.get_block_region(), decoder), decoder);
     case RecordType::kBitmap:
       return finish_record<CheckpointRecord>(read_bitmap_record(geometry, decoder), decoder);
     case RecordType::kSharedBlock:
-      return finish_record<CheckpointRecord>(read_shared_block_record(geometry.data, decoder), decoder);
+      return finish_record<CheckpointRecord>(read_shared_block_record(geometry.get_block_region(), decoder), decoder);
     case RecordType::kLegacyExtents:
-      return finish_record<CheckpointRecord>(read_legacy_extents_record(geometry.data, decoder), decoder);
+      return finish_record<CheckpointRecord>(read_legacy_extents_record(geometry.get_block_region(), decoder), decoder);
     case RecordType::kMetadata:
       return finish_record<CheckpointRecord>(read_metadata_record(decoder), decoder);
     default:

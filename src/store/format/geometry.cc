@@ -15,12 +15,13 @@ void add_index_pages(uint64_t device_blocks, Geometry& geometry) {
   first.block_count -= half_blocks;
   second.remove_prefix(half_blocks);
   geometry.index_pages = {first.get_end(), 2 * half_blocks};
+  const uint64_t address_count = geometry.get_block_region().get_end();
   const uint64_t bitmap_bytes =
-      divide_rounding_up(device_blocks, BitmapRecord::kBlockCount) * BitmapRecord::kMaxEncodedBytes;
+      divide_rounding_up(address_count, BitmapRecord::kBlockCount) * BitmapRecord::kMaxEncodedBytes;
   geometry.index_capacity_bytes =
       to_byte_count(first.block_count) - geometry.metadata_capacity_bytes - bitmap_bytes - kIndexReserveBytes;
   // Wide addresses lengthen an extent or a leaf by less than a third.
-  if (device_blocks > kFirstWideAddress) geometry.index_capacity_bytes = geometry.index_capacity_bytes / 4 * 3;
+  if (address_count > kFirstWideAddress) geometry.index_capacity_bytes = geometry.index_capacity_bytes / 4 * 3;
 }
 
 }  // namespace
@@ -29,7 +30,7 @@ uint64_t Geometry::get_spare_blocks() const {
   return data.block_count - capacity_blocks - kUndoSpareBlocks - kMinPageBlocks;
 }
 
-Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
+Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version, uint64_t log_block_count) {
   const uint64_t device_blocks = device_bytes / kBlockBytes;
   Geometry geometry;
   geometry.metadata_capacity_bytes =
@@ -53,6 +54,7 @@ Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version) {
   for (BlockRun& region : geometry.checkpoints) region = add_region(state_bytes + record_header_bytes);
   geometry.data = add_region(to_byte_count(device_blocks - next_address));
   geometry.capacity_blocks = geometry.data.block_count - std::clamp<uint64_t>(device_blocks / 1024, 64, 16384);
+  if (log_block_count > 0) geometry.log = {device_blocks + kLogLabelCount, log_block_count};
   if (format_version >= kMinPagedFormatVersion) add_index_pages(device_blocks, geometry);
   return geometry;
 }

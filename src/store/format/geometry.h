@@ -50,6 +50,9 @@ inline void append_run(BlockRun run, RunList& runs) {
 }
 
 inline constexpr uint32_t kSuperblockCount = 2;
+inline constexpr uint32_t kLogLabelCount = 2;
+// Twice the largest write-back cache. Recovery scans all of them.
+inline constexpr uint64_t kMaxLogBlocks = 32768;
 inline constexpr uint32_t kMaxCommitsInFlight = 8;
 // More than kMaxCommitsInFlight, so that no write in flight replaces the latest completed one.
 inline constexpr uint32_t kTailSlotCount = 9;
@@ -69,19 +72,25 @@ inline constexpr uint64_t kIndexReserveBytes = 7 * kKiB;
 // A page takes two blocks at least. So many of the data region may hold pages if their own region has no free ones.
 inline constexpr uint32_t kMinPageBlocks = 2;
 
-// The regions and limits of a store. They are a function of the device size and the format version.
+// The regions and limits of a store. They are a function of the device sizes and the format version.
 struct Geometry {
   BlockRun journal;
   uint32_t page_copy_count = 1;  // The copies of a journal page are adjacent.
   BlockRun checkpoints[2];
   BlockRun index_pages;  // Between the checkpoints.
   BlockRun data;
+  BlockRun log;  // Empty without a log device. The addresses of that device follow `data`, and begin with its labels.
   // Less than data.block_count: the remainder lets overwrites proceed on a full device.
   uint64_t capacity_blocks = 0;
   uint64_t index_capacity_bytes = 0;  // For BlockIndex::get_encoded_bytes.
   uint64_t metadata_capacity_bytes = 0;
 
   [[nodiscard]] bool is_legacy() const { return index_pages.block_count == 0; }
+  [[nodiscard]] bool has_log_device() const { return log.block_count > 0; }
+  // Returns the addresses that can hold the blocks of objects.
+  [[nodiscard]] BlockRun get_block_region() const {
+    return {data.address, std::max(data.get_end(), log.get_end()) - data.address};
+  }
   // Returns how many blocks stay free beside the capacity and the retained blocks.
   [[nodiscard]] uint64_t get_spare_blocks() const;
   [[nodiscard]] uint64_t get_page_count() const { return journal.block_count / page_copy_count; }
@@ -91,6 +100,6 @@ struct Geometry {
 };
 
 // `device_bytes` must be in [kMinDeviceBytes, kMaxDeviceBytes].
-Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version = kFormatVersion);
+Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version = kFormatVersion, uint64_t log_block_count = 0);
 
 }  // namespace fedpool::store

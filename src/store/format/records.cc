@@ -229,16 +229,16 @@ std::optional<JournalRecord> decode_journal_record(ByteSpan bytes, const Geometr
     case RecordType::kReversibleWrite:
     case RecordType::kLink:
     case RecordType::kReversibleLink:
-      return finish_record<JournalRecord>(read_write_record(type, geometry.data, decoder), decoder);
+      return finish_record<JournalRecord>(read_write_record(type, geometry.get_block_region(), decoder), decoder);
     case RecordType::kDiscard:
-      return finish_record<JournalRecord>(read_discard_record(geometry.data, decoder), decoder);
+      return finish_record<JournalRecord>(read_discard_record(geometry.get_block_region(), decoder), decoder);
     case RecordType::kClear:
     case RecordType::kReversibleClear:
       return finish_record<JournalRecord>(read_clear_record(type == RecordType::kReversibleClear, decoder), decoder);
     case RecordType::kRelease:
       return finish_record<JournalRecord>(read_release_record(decoder), decoder);
     case RecordType::kReclaim:
-      return finish_record<JournalRecord>(read_reclaim_record(geometry.data, decoder), decoder);
+      return finish_record<JournalRecord>(read_reclaim_record(geometry.get_block_region(), decoder), decoder);
     case RecordType::kFlush:
       return finish_record<JournalRecord>(read_flush_record(geometry, decoder), decoder);
     case RecordType::kPageMove:

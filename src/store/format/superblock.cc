@@ -44,20 +44,23 @@ Status check_compatibility(const Superblock& superblock, uint64_t device_bytes) 
         fmt::format("the store was formatted with size_bytes={}, but the device has size_bytes={}",
                     superblock.device_bytes, device_bytes));
   }
+  if (superblock.log_block_count > (superblock.format_version == kFormatVersion ? kMaxLogBlocks : 0)) {
+    return absl::DataLossError(
+        fmt::format("the superblock is corrupt: it names log_block_count={}", superblock.log_block_count));
+  }
   return check_size(superblock.device_bytes);
 }
 
-Task<Status> check_device_is_empty(Device& device) {
-  FEDPOOL_CO_RETURN_IF_ERROR(check_size(device.get_size_bytes()));
+}  // namespace
+
+Task<Status> check_empty_prefix(Device& device, std::string device_name, std::string label_name) {
   const Result<Buffer> prefix = co_await device.read(0, kEmptyPrefixBytes);
   FEDPOOL_CO_RETURN_IF_ERROR(prefix.status());
   if (is_all_zeros(*prefix)) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(
-      fmt::format("the device holds foreign data: it has no fedpool superblock, and its first {} KiB are not zeros",
-                  kEmptyPrefixBytes / kKiB));
+      fmt::format("the {} holds foreign data: it has no fedpool {}, and its first {} KiB are not zeros", device_name,
+                  label_name, kEmptyPrefixBytes / kKiB));
 }
-
-}  // namespace
 
 Buffer encode_superblock(Superblock superblock) {
   superblock.magic = kMagic;
@@ -91,7 +94,8 @@ Task<Result<std::optional<Superblock>>> read_superblock(Device& device, uint32_t
   if (intact_copy_count != nullptr) *intact_copy_count = copy_count;
   if (!latest) {
     FEDPOOL_CO_RETURN_IF_ERROR(damage);
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await check_device_is_empty(device));
+    FEDPOOL_CO_RETURN_IF_ERROR(check_size(device.get_size_bytes()));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await check_empty_prefix(device, "device", "superblock"));
   } else if (!damage.ok()) {
     log_warning("using the other superblock copy: {}", get_message(damage));
   }

@@ -46,11 +46,18 @@ struct Superblock {
   uint64_t required_features = 0;
   // For the checksums of data blocks. It is the journal key of the run that has set kKeyedChecksumsFeature.
   SecretKey checksum_key{};
+  uint64_t log_block_count = 0;  // See Geometry::log.
+
+  [[nodiscard]] Geometry compute_geometry() const {
+    return store::compute_geometry(device_bytes, format_version, log_block_count);
+  }
 };
 
 // Returns the latest intact copy, or nullopt if the device is empty. Fails as open_store() does.
 // Sets `*intact_copy_count` unless it is null.
 Task<Result<std::optional<Superblock>>> read_superblock(Device& device, uint32_t* intact_copy_count = nullptr);
+// Fails with kFailedPrecondition unless `device`, which has no `label_name`, starts with zeros.
+Task<Status> check_empty_prefix(Device& device, std::string device_name, std::string label_name);
 // Increments the revision, and durably writes one copy after the other.
 Task<Status> write_superblock(Device& device, Superblock& superblock);
 

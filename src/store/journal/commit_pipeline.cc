@@ -41,7 +41,7 @@ std::optional<GrantId> find_grant_id(const JournalRecord& journal_record) {
 CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry,
                                const Superblock& superblock, StoreState& state, StoreOptions options)
     : scheduler_(scheduler),
-      device_(device),
+      device_(device, options.log_device, geometry),
       geometry_(geometry),
       state_(state),
       options_(std::move(options)),
@@ -67,13 +67,19 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
                     std::bind_front(&CommitPipeline::handle_background_result, this)),
       write_back_(scheduler, device, geometry, state.index, allocator_, reclaimer_, options_,
                   std::bind_front(&CommitPipeline::handle_background_result, this)),
-      reader_(scheduler, device, state.index, get_cache(), reclaimer_, loader_, superblock.checksum_key,
+      reader_(scheduler, device_, state.index, get_cache(), reclaimer_, loader_, superblock.checksum_key,
               std::bind_front(&CommitPipeline::fail_permanently, this)),
       maintenance_(
           scheduler, geometry, state.index, allocator_.get_page_space(), loader_, options_,
           [this](JournalRecord record) { return submit_change({std::move(record)}); }, commit_timer_) {
   if (options_.defragments) {
     defragmenter_.emplace(scheduler, state.index, allocator_, reader_, loader_, write_back_, options_);
+  }
+  if (geometry.has_log_device()) {
+    evacuator_.emplace(scheduler, geometry, state.index, loader_,
+                       BlockMover(scheduler, allocator_, reader_, write_back_, options_.pacing, BackgroundPriority::kRequired),
+                       get_cache(), options_.pacing);
+    write_back_.get_cache().handle_orphan = std::bind_front(&LogEvacuator::add_range, &*evacuator_);
   }
   if (!state.index.get_garbage().empty()) commit_timer_.post();
 }
@@ -232,6 +238,7 @@ bool CommitPipeline::admit_change(Commit& commit) {
     return handle_refusal(commit, absl::ResourceExhaustedError("retained blocks fill the device"));
   }
 
+  if (!write_back_.prepare_log_blocks(block_count)) return false;
   add_change(commit, waiting_changes_.take_first(), *growth);
   return commit.changes.size() < kMaxCommitChanges && count_extents_in_flight() < kMaxExtentsInFlight;
 }
@@ -449,8 +456,18 @@ void CommitPipeline::apply_change(Change& change, uint64_t commit_number) {
   }
   reader_.handle_freed_runs(freed_runs_);
   if (!change.data.empty()) write_back_.handle_write(change, freed_runs_);
+  if (!change.link_sources.empty()) handle_link(std::get<WriteRecord>(change.record));
+  // Also a home is reusable only after the confirmation.
+  if (!freed_runs_.empty()) reclaimer_.request_confirmation();
   write_back_.get_cache().reserve_homes(commit_number, freed_runs_);
   reclaimer_.defer_frees(freed_runs_);
+}
+
+void CommitPipeline::handle_link(const WriteRecord& link) {
+  for (const BlockRun run : link.runs) {
+    write_back_.get_cache().abandon_awaited_homes(run);
+    if (evacuator_ && geometry_.log.contains(run)) evacuator_->add_range({link.object_id, link.blocks});
+  }
 }
 
 void CommitPipeline::handle_background_result(const Status& status) {

@@ -6,6 +6,7 @@
 
 #include "store/admission.h"
 #include "store/allocator/defragmenter.h"
+#include "store/allocator/log_evacuator.h"
 #include "store/allocator/write_planner.h"
 #include "store/index/checkpointer.h"
 #include "store/index/index_maintenance.h"
@@ -92,11 +93,12 @@ class CommitPipeline {
   void complete_tail(const CommitLayout& layout);
   void finish_confirmed_changes();
   void apply_change(Change& change, uint64_t commit_number);
+  void handle_link(const WriteRecord& link);
   void handle_background_result(const Status& status);
   void fail_permanently(const Status& cause);
 
   Scheduler& scheduler_;
-  Device& device_;
+  JoinedDevice device_;
   const Geometry& geometry_;
   StoreState& state_;
   StoreOptions options_;
@@ -143,6 +145,7 @@ class CommitPipeline {
   BlockReader reader_;
   IndexMaintenance maintenance_;
   std::optional<Defragmenter> defragmenter_;
+  std::optional<LogEvacuator> evacuator_;
   TaskScope tasks_;
 };
 

@@ -9,6 +9,8 @@
 namespace fedpool::store {
 namespace {
 
+constexpr uint64_t kLogScanBlocks = 256;
+
 // A torn write leaves each header either intact or never written.
 bool is_slot_destroyed(const Buffer& slot) {
   for (uint32_t copy = 0; copy < kTailSlotBlocks; ++copy) {
@@ -26,7 +28,7 @@ void add_tails(const Buffer& blocks, JournalKey key, JournalTails& tails, std::v
     tails.durable_position = std::max(tails.durable_position, page->header.durable_position);
     if (!page->payload) continue;
     Buffer& longest = tails.payload_by_page_number[page->header.page_number];
-    if (page->payload->size() > longest.size()) longest = *page->payload;
+    if (page->payload->size() > longest.size()) longest = Buffer::copy_from(*page->payload);
   }
 }
 
@@ -85,6 +87,12 @@ Task<Result<JournalTails>> scan_tails(Scheduler& scheduler, Device& device, cons
   FEDPOOL_CO_RETURN_IF_ERROR(contents.status());
   for (const Buffer& area : *contents) add_tails(area, key, tails, nullptr);
   add_fragments(*contents, key, tails);
+
+  for (BlockRun remainder = geometry.log; remainder.block_count > 0;) {
+    const Result<Buffer> blocks = co_await read_run(device, remainder.remove_prefix(kLogScanBlocks));
+    FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
+    if (!FEDPOOL_PLANTED_BUG("store.logged_skip_scan")) add_tails(*blocks, key, tails, nullptr);
+  }
   co_return tails;
 }
 

@@ -14,7 +14,8 @@ struct JournalTails {
   uint64_t durable_position = 0;
 };
 
-// Collects the tails and the packed blocks with `key` from the tail slots and from the areas that these announce.
+// Collects the tails and the packed blocks with `key` from the tail slots, the areas that these announce and the log
+// device.
 // Fails with kDataLoss if both copies in a slot are corrupt.
 Task<Result<JournalTails>> scan_tails(Scheduler& scheduler, Device& device, const Geometry& geometry, JournalKey key);
 

@@ -33,6 +33,7 @@ struct Options {
   double load_scale = 1;
   std::optional<uint32_t> aging_pass_count;
   std::string environment = "{}";
+  bool uses_log_devices = false;
   bool is_verbose = false;
   bool is_repair_only = false;
   bool checks_expectations = false;
@@ -225,6 +226,9 @@ class ScenarioRun {
                       .profile = {generation.at("iops"), generation.at("bandwidth_mib_s").get<double>() * kMiB,
                                   generation.at("latency_us").get<int>() * 1us},
                       .emulates_device = true};
+          if (options_.uses_log_devices || scenario_.value("log_devices", false)) {
+            hardware.log_device_bytes = round_up(std::max(hardware.device_bytes / 100, store::kMinLogDeviceBytes), kBlockBytes);
+          }
         }};
   }
 
@@ -586,6 +590,7 @@ int main(int argc, char** argv) {
   app.add_flag("--repair-only", options.is_repair_only,
                "Applies the first event after 3 s, and stops at full redundancy");
   app.add_option("--fleet-state", options.fleet_state_path, "Writes the input of bench/repair_optimum.py to this file");
+  app.add_flag("--log-devices", options.uses_log_devices, "Give each server one, of 1% of its size and the same speed");
   CLI11_PARSE(app, argc, argv);
   fedpool::simulation::ScenarioRun run(options);
   run.run_load();

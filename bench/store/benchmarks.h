@@ -25,6 +25,10 @@ struct IoUnitsOptions {
   uint64_t batch_interval_us = 0;
   uint64_t shaper_p99_ms = 0;  // 0: no shaper.
   bool starts_fragmented = false;
+  bool has_log_device = false;  // Of 1% of the size, and the same speed.
+  // From the second phase on, links keep what first overwrites replace, up to this share of the blocks.
+  double snapshot_share = 0;
+  uint64_t snapshot_interval_seconds = 0;  // After which a new snapshot replaces the last one; 0: never.
   uint64_t idle_seconds = 0;
   StoreOptions store;
 };

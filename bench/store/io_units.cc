@@ -36,7 +36,11 @@ class IoUnitsBenchmark {
     options_.starts_fragmented || options_.starts_aged ? prefill_randomly() : prefill_sequentially();
     if (options_.starts_fragmented) reopen_store();
     measure_scan();
-    for (int phase = 0; phase < kPhaseCount; ++phase) run_phase(phase == 1 ? options_.backfill_fraction : 0);
+    for (int phase = 0; phase < kPhaseCount; ++phase) {
+      if (phase == 1 && options_.snapshot_share > 0) snapshot_tasks_.spawn(run_snapshots());
+      run_phase(phase == 1 ? options_.backfill_fraction : 0);
+    }
+    snapshot_tasks_.cancel_all();
     measure_scan();
     if (options_.idle_seconds > 0) {
       memory_.io_units = 0;
@@ -54,6 +58,7 @@ class IoUnitsBenchmark {
     store_.reset();
     StoreOptions options = options_.store;
     options.profile = profile_;
+    options.log_device = shaper_->get_metered_log_device();
     options.uses_write_back &= uses_write_back;
     if (options_.shaper_p99_ms > 0) options.pacing = shaper::make_store_pacing(*shaper_);
     options.pacing.acquire_permit = [this, acquire_permit = options.pacing.acquire_permit](
@@ -99,7 +104,7 @@ class IoUnitsBenchmark {
   }
 
   void run_phase(double backfill_fraction) {
-    memory_.io_units = memory_.read_units = paced_units_ = 0;
+    memory_.io_units = memory_.read_units = log_memory_.io_units = paced_units_ = 0;
     memory_.write_count = memory_.allocating_write_count = 0;
     memory_.write_units_by_region.clear();
     read_latencies_.clear();
@@ -118,6 +123,7 @@ class IoUnitsBenchmark {
     for (const auto& [region, units] : memory_.write_units_by_region) {
       fmt::print("{}={:.3f} ", region, units / write_latencies_.size());
     }
+    if (options_.has_log_device) fmt::print("log_device={:.3f} ", log_memory_.io_units / write_latencies_.size());
     fmt::print(
         "units_per_write={:.3f} of_which_paced={:.3f} units_per_read={:.3f} write_p50_ms={:.2f} write_p99_ms={:.2f} "
         "write_max_ms={:.0f} read_p99_ms={:.2f}\n",
@@ -140,6 +146,40 @@ class IoUnitsBenchmark {
     check_status(co_await store_->write_blocks(writes_.make_write(blocks)));
   }
 
+  Task<> run_snapshots() {
+    for (const uint64_t block_count = blocks_by_rank_.size();; slot_begin_ += block_count) {
+      is_preserved_.assign(block_count, false);
+      unpreserved_count_ = static_cast<int64_t>(options_.snapshot_share * block_count);
+      if (options_.snapshot_interval_seconds == 0) co_return;
+      co_await sleep_for(process_, options_.snapshot_interval_seconds * 1s);
+      unpreserved_count_ = 0;
+      check_status(co_await store_->write_blocks(
+          {kBenchmarkObject, {slot_begin_, slot_begin_ + block_count}, writes_.make_write({0, 1}).version}));
+    }
+  }
+
+  // The links precede the write in its commit, which keeps the same blocks as links after a reversible write.
+  Task<> write_and_preserve(BlockRange blocks) {
+    for (uint64_t index = blocks.begin; index < blocks.end && unpreserved_count_ > 0; ++index) {
+      if (is_preserved_[index]) continue;
+      is_preserved_[index] = true;
+      --unpreserved_count_;
+      snapshot_tasks_.spawn(link_block(index));
+    }
+    check_status(co_await store_->write_blocks(writes_.make_write(blocks)));
+  }
+
+  Task<> link_block(uint64_t block_index) {
+    const BlockRange block{block_index, block_index + 1};
+    const Result<ExtentList> extents = co_await store_->read_extents(kBenchmarkObject, block, {}, 1);
+    const Status status = co_await store_->write_blocks({.object_id = kBenchmarkObject,
+                                                         .blocks = {slot_begin_ + block.begin, slot_begin_ + block.end},
+                                                         .version = writes_.make_write(block).version,
+                                                         .link_sources = {{extents.value().at(0).version, block}},
+                                                         .is_deferrable = true});
+    if (!absl::IsNotFound(status)) check_status(status);
+  }
+
   Task<> run_request() {
     const uint64_t block_count = draw_size_(random_) + 1;
     const uint64_t begin = std::min(blocks_by_rank_[draw_rank_(random_)], blocks_by_rank_.size() - block_count) /
@@ -156,7 +196,7 @@ class IoUnitsBenchmark {
         batch_timer_.start_after(interval - start_time.time_since_epoch() % interval);
         co_await batch_released_.wait();
       }
-      check_status(co_await store_->write_blocks(writes_.make_write(blocks)));
+      co_await write_and_preserve(blocks);
       write_latencies_.push_back(simulation_.get_time() - start_time);
     }
   }
@@ -168,7 +208,10 @@ class IoUnitsBenchmark {
   CountingDevice memory_;
   DeviceProfile profile_;
   EmulatedDevice device_{process_, memory_, profile_};
-  std::unique_ptr<shaper::Shaper> shaper_ = shaper::make_shaper(process_, device_, profile_);
+  CountingDevice log_memory_{round_up(std::max(memory_.get_size_bytes() / 100, kMinLogDeviceBytes), kBlockBytes)};
+  EmulatedDevice log_device_{process_, log_memory_, profile_};
+  std::unique_ptr<shaper::Shaper> shaper_ =
+      shaper::make_shaper(process_, device_, profile_, options_.has_log_device ? &log_device_ : nullptr);
   std::unique_ptr<Store> store_;
   WriteFactory writes_{options_.compressible_share};
   std::vector<uint64_t> blocks_by_rank_;
@@ -181,6 +224,10 @@ class IoUnitsBenchmark {
   double paced_units_ = 0;
   std::vector<Duration> read_latencies_;
   std::vector<Duration> write_latencies_;
+  uint64_t slot_begin_ = kAllBlocks.end / 2;
+  std::vector<bool> is_preserved_;  // By block index, in the present snapshot.
+  int64_t unpreserved_count_ = 0;   // How many more blocks it may retain.
+  TaskScope snapshot_tasks_;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "cli/device_measurement.h"
 #include "cli/files.h"
 #include "cli/foreign_signature.h"
+#include "store/format/log_label.h"
 #include "store/store.h"
 
 namespace fedpool::cli {
@@ -61,8 +62,8 @@ Result<SavedProfile> read_profile(const Path& path) {
   return SavedProfile{{static_cast<double>(*iops), static_cast<double>(*bandwidth), *latency}, fields["device"]};
 }
 
-Task<Result<ServerId>> open_unused_store(Runtime& runtime, Device& device) {
-  const auto store = co_await store::open_store(runtime, device, {.handle_fatal_error = [](const Status&) {}});
+Task<Result<ServerId>> open_unused_store(Runtime& runtime, Device& device, Device* log_device) {
+  const auto store = co_await store::open_store(runtime, device, {.handle_fatal_error = [](const Status&) {}, .log_device = log_device});
   if (!store.ok()) co_return store.status();
   if ((*store)->get_used_bytes() == 0) co_return (*store)->get_server_id();
   co_return absl::FailedPreconditionError(
@@ -70,7 +71,7 @@ Task<Result<ServerId>> open_unused_store(Runtime& runtime, Device& device) {
       "--iops, --bandwidth and --latency");
 }
 
-Task<Result<DeviceProfile>> load_or_measure_profile(Runtime& runtime, Device& device, const Arguments& arguments) {
+Task<Result<DeviceProfile>> load_or_measure_profile(Runtime& runtime, Device& device, Device* log_device, const Arguments& arguments) {
   const Path path = get_profile_path(arguments);
   const Result<std::optional<store::StoreLabel>> label = co_await store::read_label(device);
   FEDPOOL_CO_RETURN_IF_ERROR(label.status());
@@ -82,7 +83,7 @@ Task<Result<DeviceProfile>> load_or_measure_profile(Runtime& runtime, Device& de
     const Result<SavedProfile> found = is_match ? saved : read_profile(get_host_profile_path(arguments, server_id));
     if (found.ok()) co_return save_profile_copies(arguments, found->profile, server_id);
   }
-  const Result<ServerId> server_id = co_await open_unused_store(runtime, device);
+  const Result<ServerId> server_id = co_await open_unused_store(runtime, device, log_device);
   FEDPOOL_CO_RETURN_IF_ERROR(server_id.status());
   log_info("measuring the device; the result is saved in {}", path.string());
   const Result<DeviceProfile> profile = co_await measure_device(runtime, device);
@@ -189,10 +190,28 @@ Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const 
   return device;
 }
 
-Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, const Arguments& arguments) {
+Result<std::unique_ptr<Device>> open_log_device(LinuxRuntime& runtime, const Arguments& arguments) {
+  if (!arguments.contains("--log-device")) return nullptr;
+  const std::string path = arguments.get_text("--log-device");
+  std::error_code error;
+  if (!std::filesystem::exists(path, error) && !error) {
+    return absl::NotFoundError("--log-device: " + path + " does not exist");
+  }
+  if (std::filesystem::equivalent(path, get_device_path(arguments), error)) {
+    return absl::InvalidArgumentError("--log-device: " + path + " is the server's data device");
+  }
+  Result<std::unique_ptr<Device>> device = runtime.open_device({.path = path});
+  FEDPOOL_RETURN_IF_ERROR(device.status());
+  const Result<bool> has_label = runtime.run(store::has_log_label(**device));
+  FEDPOOL_RETURN_IF_ERROR(has_label.status());
+  if (!*has_label) FEDPOOL_RETURN_IF_ERROR(check_no_foreign_signature(path));
+  return device;
+}
+
+Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, Device* log_device, const Arguments& arguments) {
   Result<DeviceProfile> profile = DeviceProfile();
   if (!arguments.contains("--iops") || !arguments.contains("--bandwidth") || !arguments.contains("--latency")) {
-    profile = co_await load_or_measure_profile(runtime, device, arguments);
+    profile = co_await load_or_measure_profile(runtime, device, log_device, arguments);
     if (!profile.ok()) co_return profile;
   }
   if (arguments.contains("--iops")) profile->iops = arguments.get_number("--iops");

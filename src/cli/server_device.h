@@ -21,8 +21,11 @@ std::filesystem::path get_device_path(const Arguments& arguments);
 // A device with foreign data is refused before any write.
 Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const Arguments& arguments);
 
+// Opens --log-device, or returns null without it. A device with foreign data is refused before any write.
+Result<std::unique_ptr<Device>> open_log_device(LinuxRuntime& runtime, const Arguments& arguments);
+
 // Returns --iops, --bandwidth and --latency. Absent values come from a measurement, which runs once, while the device
 // holds no tenant data, and is saved in --data-dir with the identity of the device.
-Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, const Arguments& arguments);
+Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, Device* log_device, const Arguments& arguments);
 
 }  // namespace fedpool::cli

@@ -92,10 +92,10 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
 }
 
 // udev creates the device node before it sets its owner.
-void wait_for_device(const std::string& path) {
+void wait_for_device(const std::string& flag, const std::string& path) {
   const auto is_accessible = [&] { return access(path.c_str(), R_OK | W_OK) == 0; };
   if (is_accessible()) return;
-  log_warning("waiting for --device {}: {}", path, strerror(errno));
+  log_warning("waiting for {} {}: {}", flag, path, strerror(errno));
   notify_service_manager("STATUS=Waiting for " + path);
   while (!is_accessible()) std::this_thread::sleep_for(kDevicePollInterval);
   notify_service_manager("STATUS=");
@@ -110,12 +110,17 @@ Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& 
   LinuxRuntime& runtime = **created_runtime;
   const Result<std::unique_ptr<Device>> device = open_server_device(runtime, arguments);
   if (!device.ok()) return device.status();
+  const Result<std::unique_ptr<Device>> log_device = open_log_device(runtime, arguments);
+  if (!log_device.ok()) return log_device.status();
   address.save_host();
   Task<> termination = runtime.wait_for_termination_signal();
-  const Result<DeviceProfile> profile = runtime.run(resolve_device_profile(runtime, **device, arguments));
+  const Result<DeviceProfile> profile = runtime.run(resolve_device_profile(runtime, **device, log_device->get(), arguments));
   if (!profile.ok()) return profile.status();
 
+  const bool is_emulated = arguments.is_enabled("--emulate-device");
   EmulatedDevice emulated_device(runtime, **device, *profile);
+  std::optional<EmulatedDevice> emulated_log_device;
+  if (is_emulated && *log_device) emulated_log_device.emplace(runtime, **log_device, *profile);
   TaskScope scope;
   scope.spawn(follow_secret_file(runtime, arguments.get_text("--secret-file"), endpoint_options.secret, nullptr));
   if (arguments.contains("--slowdown-file")) {
@@ -143,7 +148,7 @@ Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& 
       .trusts_host_record = arguments.is_enabled("--trust-host-record")};
   if (arguments.contains("--write-cost"))
     options.write_cost = market::parse_write_cost(arguments.get_text("--write-cost")).value();
-  const bool is_emulated = arguments.is_enabled("--emulate-device");
+  options.log_device = emulated_log_device ? &*emulated_log_device : log_device->get();
   return runtime.run(
       serve_until_stopped(runtime, is_emulated ? emulated_device : **device, options, address, std::move(termination)));
 }
@@ -162,8 +167,9 @@ Status run_server(const Arguments& given_arguments) {
   if (arguments.contains("--slowdown-file") && !arguments.is_enabled("--emulate-device")) {
     return absl::InvalidArgumentError("--slowdown-file requires --emulate-device");
   }
-  if (arguments.is_enabled("--wait-for-device") && arguments.contains("--device"))
-    wait_for_device(arguments.get_text("--device"));
+  for (const std::string flag : {"--device", "--log-device"}) {
+    if (arguments.is_enabled("--wait-for-device") && arguments.contains(flag)) wait_for_device(flag, arguments.get_text(flag));
+  }
   const Result<rpc::EndpointOptions> endpoint_options = load_endpoint_options(arguments);
   if (!endpoint_options.ok()) return endpoint_options.status();
   if (endpoint_options->secret.get_subject()) {
@@ -222,7 +228,11 @@ Command make_server_run_command() {
       {.name = "--device",
        .type = ValueType::kPath,
        .help = "Block device to use instead of a data file; one with foreign data is refused"},
-      {.name = "--wait-for-device", .help = "Wait until --device exists and is accessible, instead of failing"},
+      {.name = "--log-device",
+       .type = ValueType::kPath,
+       .help = "Second device, at least as fast, that halves the cost of writes; 128MiB of it are used, and the disk "
+               "needs it from then on"},
+      {.name = "--wait-for-device", .help = "Wait until --device and --log-device exist and are accessible, instead of failing"},
       {.name = "--capacity",
        .type = ValueType::kSize,
        .help = "Size of a new data file, or how much of --device to use"},

@@ -17,7 +17,10 @@ constexpr const char* kAutomaticText = "auto";
 
 }  // namespace
 
-double WriteCostSetting::get_surcharge() const { return factor ? *factor - 1 : shaper::kStoreWriteSurcharge; }
+double WriteCostSetting::get_surcharge(bool has_log_device) const {
+  if (factor) return *factor - 1;
+  return has_log_device ? shaper::kLogDeviceWriteSurcharge : shaper::kStoreWriteSurcharge;
+}
 
 Result<WriteCostSetting> parse_write_cost(std::string_view text) {
   if (absl::EqualsIgnoreCase(std::string(text), kAutomaticText)) return WriteCostSetting();
@@ -29,7 +32,7 @@ Result<WriteCostSetting> parse_write_cost(std::string_view text) {
 }
 
 Task<Result<double>> resolve_write_surcharge(store::MetadataStore& metadata, std::optional<WriteCostSetting> setting,
-                                             bool is_new_disk) {
+                                             bool is_new_disk, bool has_log_device) {
   const Result<WriteCostSetting> stored = parse_write_cost(metadata.get_metadata(kWriteCostKey).value_or("1"));
   if (!stored.ok()) co_return absl::DataLossError(fmt::format("malformed ledger record: key={}", kWriteCostKey));
   if (!setting) setting = is_new_disk && stored->factor == 1 ? WriteCostSetting() : *stored;
@@ -40,7 +43,7 @@ Task<Result<double>> resolve_write_surcharge(store::MetadataStore& metadata, std
     if (const Status status = co_await metadata.commit_metadata(std::move(changes)); !status.ok())
       log_warning("the disk does not remember this --write-cost: {}", get_message(status));
   }
-  co_return setting->get_surcharge();
+  co_return setting->get_surcharge(has_log_device);
 }
 
 }  // namespace fedpool::market

@@ -75,10 +75,11 @@ class StorageServer final : public Server {
   Task<Status> start(Device& device) {
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.name));
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.rack));
-    shaper_ = shaper::make_shaper(runtime_, device, options_.profile);
+    shaper_ = shaper::make_shaper(runtime_, device, options_.profile, options_.log_device);
     auto store = co_await options_.factories.open_store(runtime_, shaper_->get_metered_device(),
                                                         {.handle_fatal_error = options_.handle_fatal_error,
-                                                         .pacing = shaper::make_store_pacing(*shaper_),
+                                                         .log_device = shaper_->get_metered_log_device(),
+.pacing = shaper::make_store_pacing(*shaper_),
                                                          .is_oversold = [this] { return is_oversold_; },
                                                          .profile = options_.profile,
                                                          .memory_limit_bytes = options_.memory_limit_bytes});
@@ -96,7 +97,7 @@ class StorageServer final : public Server {
     // A first start may have ended before this, so a disk is new until its server has run the control plane.
     const bool is_new_disk = store_->list_metadata("membership/").empty() && store_->list_metadata("market/").empty();
     const Result<double> write_surcharge =
-        co_await market::resolve_write_surcharge(*store_, options_.write_cost, is_new_disk);
+        co_await market::resolve_write_surcharge(*store_, options_.write_cost, is_new_disk, options_.log_device != nullptr);
     FEDPOOL_CO_RETURN_IF_ERROR(write_surcharge.status());
     is_oversold_ = shaper::is_overselling(*write_surcharge);
     ref_.set_server_id(to_number(store_->get_server_id()));

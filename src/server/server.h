@@ -55,6 +55,8 @@ struct ServerOptions {
   // See market::resolve_write_surcharge(). A factor of 1 sells up to 2.4 times the writes, which disks deliver only
   // while they are half empty; choose it for a fleet that stays so. See journal/sold-write-cost.md.
   std::optional<market::WriteCostSetting> write_cost;
+  // See store::StoreOptions. It must be at least as fast as `profile`, and outlive the server.
+  Device* log_device = nullptr;
   // Called at most once, from the event loop, after a device write or sync has failed or if another server has the
   // name. The caller must then destroy the server, and may do so inside the callback.
   std::function<void(const Status&)> handle_fatal_error;

@@ -112,14 +112,16 @@ struct QueuedRequest : TimerSetHook {
 
 class DeadlineShaper final : public Shaper {
  public:
-  DeadlineShaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile)
+  DeadlineShaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile, Device* log_device)
       : scheduler_(scheduler),
         profile_(profile),
         meter_(scheduler, device, profile, [this] { schedule_dispatch(); }),
         spare_bucket_(make_grant_bucket(profile.iops)),
         write_batch_(scheduler),
         batch_timer_(scheduler, [this] { release_write_batch(); }),
-        dispatch_timer_(scheduler, [this] { dispatch_requests(); }) {}
+        dispatch_timer_(scheduler, [this] { dispatch_requests(); }) {
+    if (log_device != nullptr) log_meter_.emplace(scheduler, *log_device, profile, [] {});
+  }
 
   Task<Result<Permit>> acquire_permit(IoRequest request) override {
     const TimePoint now = scheduler_.get_time();
@@ -132,6 +134,11 @@ class DeadlineShaper final : public Shaper {
       pool->counters.delivered_units[static_cast<size_t>(request.io_class)] += units;
       delivered_units_[static_cast<size_t>(request.io_class)] += units;
     };
+    // Such a write takes device time only later, as a write-back. The grants bound its rate.
+    if (log_meter_ && tier == kGranted && request.is_write) {
+      count_delivery();
+      co_return issue_permit(0s);
+    }
     if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
       co_await join_write_batch(now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
@@ -176,7 +183,7 @@ class DeadlineShaper final : public Shaper {
     const double slowdown = meter_.is_faster_than_declared() ? meter_.get_recent_slowdown()
                                                              : std::max(1.0, meter_.get_sustained_slowdown());
     const Duration latency =
-        std::max(meter_.get_stall_time(), from_seconds(to_seconds(backlog + profile_.latency) * slowdown));
+        std::max({meter_.get_stall_time(), log_meter_ ? log_meter_->get_stall_time() : 0s, from_seconds(to_seconds(backlog + profile_.latency) * slowdown)});
     return tiers_[kRepair].requests.empty() ? latency : latency + kRepairBacklogLatency;
   }
 
@@ -219,12 +226,17 @@ class DeadlineShaper final : public Shaper {
   TransferPacer& get_send_pacer() override { return send_pacer_; }
   TransferPacer& get_receive_pacer() override { return receive_pacer_; }
   Device& get_metered_device() override { return meter_; }
+  Device* get_metered_log_device() override { return log_meter_ ? &*log_meter_ : nullptr; }
   [[nodiscard]] PoolCounters get_pool_counters(PoolId pool_id) const override {
     return pools_.contains(pool_id) ? get_pool(pool_id)->counters : PoolCounters{};
   }
   [[nodiscard]] const UnitsByClass& get_delivered_units() const override { return delivered_units_; }
   [[nodiscard]] DeviceCounters get_device_counters() const override { return meter_.get_counters(); }
-  [[nodiscard]] DeviceHealth get_device_health() const override { return meter_.get_health(); }
+  [[nodiscard]] DeviceHealth get_device_health() const override {
+    const auto get_severity = [](const DeviceHealth& health) { return std::pair(health.is_stalled, health.is_slow); };
+    return log_meter_ ? std::ranges::max(meter_.get_health(), log_meter_->get_health(), {}, get_severity)
+                      : meter_.get_health();
+  }
 
  private:
   [[nodiscard]] const std::shared_ptr<Pool>& get_pool(PoolId pool_id) const {
@@ -406,6 +418,7 @@ class DeadlineShaper final : public Shaper {
   Scheduler& scheduler_;
   DeviceProfile profile_;
   MeteredDevice meter_;
+  std::optional<MeteredDevice> log_meter_;
   TransferPacer send_pacer_{scheduler_};
   TransferPacer receive_pacer_{scheduler_};
   TimePoint next_repair_time_ = TimePoint::min();
@@ -430,8 +443,8 @@ class DeadlineShaper final : public Shaper {
 
 }  // namespace
 
-std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile) {
-  return std::make_unique<DeadlineShaper>(scheduler, device, profile);
+std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile, Device* log_device) {
+  return std::make_unique<DeadlineShaper>(scheduler, device, profile, log_device);
 }
 
 }  // namespace fedpool::shaper

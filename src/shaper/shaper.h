@@ -80,6 +80,8 @@ class Shaper {
   // Returns the device on which to open the store. It charges every operation, also those without a permit (metadata,
   // checkpoints), and measures the device.
   virtual Device& get_metered_device() = 0;
+  // The same for the log device, or null. It counts only for the health and the expected latency.
+  virtual Device* get_metered_log_device() = 0;
 
   [[nodiscard]] virtual PoolCounters get_pool_counters(PoolId pool_id) const = 0;
   // Of all pools and the store, since the start.
@@ -94,7 +96,7 @@ class Shaper {
 
 inline void PermitReleaser::operator()(Shaper* shaper) const { shaper->release_permit(service_time); }
 
-// `scheduler` and `device` must outlive the result. `profile` is the declared performance of `device`.
-std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile);
+// `scheduler` and the devices must outlive the result. `profile` is the declared performance of each device.
+std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile, Device* log_device = nullptr);
 
 }  // namespace fedpool::shaper

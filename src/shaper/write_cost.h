@@ -14,6 +14,7 @@ namespace fedpool::shaper {
 
 // The surcharge that covers the store at any fill and age.
 inline constexpr double kStoreWriteSurcharge = store::bound_write_units(kIoUnitBytes) - 1;
+inline constexpr double kLogDeviceWriteSurcharge = store::kLogDeviceWriteCost - 1;
 inline constexpr double kMaxWriteCost = 16;
 
 constexpr bool is_valid_surcharge(double write_surcharge) {

@@ -21,6 +21,9 @@ constexpr double bound_write_units(uint64_t byte_count) {
   return data_units + write_back_units + 0.25;
 }
 
+// With a log device, the data device pays only the write-backs, the index and checkpoints: so many units per unit.
+inline constexpr double kLogDeviceWriteCost = 1.15;
+
 // A write that has a commit to itself may cost this much more. That happens only while the device has idle time.
 inline constexpr double kUnbatchedWriteUnits = 0.6;
 

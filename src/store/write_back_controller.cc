@@ -55,8 +55,10 @@ double WriteBackController::compute_fill_fraction() const {
          geometry_.capacity_blocks;
 }
 
+bool WriteBackController::is_half_empty() const { return compute_fill_fraction() < kMinFillFraction; }
+
 bool WriteBackController::does_log_overwrites() const {
-  return options_.uses_write_back && (geometry_.has_log_device() || compute_fill_fraction() >= kMinFillFraction);
+  return options_.uses_write_back && (geometry_.has_log_device() || !is_half_empty());
 }
 
 bool WriteBackController::does_place_new_data() const {

@@ -20,6 +20,7 @@ class WriteBackController {
                       BlockAllocator& allocator, BlockReclaimer& reclaimer, const StoreOptions& options,
                       std::function<void(const Status&)> handle_result);
 
+  [[nodiscard]] bool is_half_empty() const;
   // Whether overwrites, and whether first writes, keep their cells contiguous.
   [[nodiscard]] bool does_log_overwrites() const;
   [[nodiscard]] bool does_place_new_data() const;

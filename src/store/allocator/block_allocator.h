@@ -61,6 +61,7 @@ class BlockAllocator {
   [[nodiscard]] std::vector<BlockRun> list_tail_areas() const { return tail_areas_.list_areas(); }
   // Returns the size of the free cells, those in tail areas included.
   [[nodiscard]] uint64_t count_cell_blocks() const;
+  [[nodiscard]] bool has_log() const { return geometry_.has_log_device() || count_cell_blocks() >= kCellBlocks; }
   // Returns by how much the log can grow: the free blocks of the log device, or else the free cells.
   [[nodiscard]] uint64_t count_log_blocks() const {
     return geometry_.has_log_device() ? log_space_.get_free_block_count() : count_cell_blocks();

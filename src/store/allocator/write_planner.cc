@@ -49,7 +49,7 @@ BlockAddress WritePlanner::place_commit(std::span<Change> changes, uint64_t bloc
 // The scattered writes to a standby would otherwise soon leave the log no cells.
 bool WritePlanner::may_reserve_sparse_cell() const {
   const uint64_t unused_blocks = allocator_.get_data_space().get_region().block_count - index_.get_data_block_count();
-  return !write_back_.does_log_overwrites() || 2 * allocator_.count_cell_blocks() > unused_blocks;
+  return write_back_.is_half_empty() || 2 * allocator_.count_cell_blocks() > unused_blocks;
 }
 
 BlockAddress WritePlanner::find_base(const CellLayout& layout, bool may_reserve) {
@@ -98,7 +98,7 @@ std::optional<Segment> WritePlanner::plan_segment(Change& change, BlockRange blo
     if (home == kNoAddress || (is_scattered && !layout.has_home())) return std::nullopt;
   }
   // Without free cells the log takes holes, and then pays only if it keeps a cell contiguous.
-  const bool has_log = allocator_.count_log_blocks() >= kCellBlocks;
+  const bool has_log = allocator_.has_log();
   const bool may_log = write_back_.may_log() && (has_log || layout.has_home());
   const bool is_direct = (is_long || !may_log) && is_vacant.count() == blocks.size();
   if (!is_direct && !may_log) return std::nullopt;

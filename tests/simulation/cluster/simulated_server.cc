@@ -19,6 +19,10 @@ SimulatedServer::SimulatedServer(Simulation& simulation, server::ServerOptions o
     return open_host_record(server_id);
   };
   if (hardware.emulates_device) emulated_device_.emplace(process_, device_, hardware.profile);
+  if (hardware.log_device_bytes == 0) return;
+  options_.log_device = &log_device_.emplace(process_, device_.get_options());
+  log_device_->get_options().size_bytes = hardware.log_device_bytes;
+  if (hardware.emulates_device) options_.log_device = &emulated_log_device_.emplace(process_, *log_device_, hardware.profile);
 }
 
 void SimulatedServer::start() {
@@ -38,13 +42,19 @@ void SimulatedServer::crash(CrashKind kind) {
 
 HostImage SimulatedServer::copy_host() const {
   HostImage image{.disk = device_.get_image(), .host_record_device = host_record_device_};
+  if (log_device_) image.log_device = log_device_->get_image();
   for (const auto& [server_id, device] : host_records_) image.host_records[server_id] = device->get_image();
   if (host_record_device_ != nullptr) image.host_record_write_count = host_record_device_->get_counters().write_count;
   return image;
 }
 
-void SimulatedServer::restore_host(const HostImage& image) {
+void SimulatedServer::restore_disk(const HostImage& image) {
   device_.restore_image(image.disk);
+  if (log_device_) log_device_->restore_image(image.log_device);
+}
+
+void SimulatedServer::restore_host(const HostImage& image) {
+  restore_disk(image);
   for (const auto& [server_id, device] : host_records_) device->restore_image({});
   for (const auto& [server_id, record] : image.host_records) open_host_record(server_id)->restore_image(record);
 }

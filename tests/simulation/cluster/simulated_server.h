@@ -13,11 +13,13 @@ struct ServerHardware {
   DeviceProfile profile{.iops = 20'000, .bandwidth_bytes_per_second = 500 * kMiB, .latency = 200us};
   // Limits the device to `profile`, as --emulate-device does. Otherwise it has no queueing.
   bool emulates_device = false;
+  uint64_t log_device_bytes = 0;  // 0: none. It has the same profile.
 };
 
 // The durable contents of a host at one time.
 struct HostImage {
   DiskImage disk;
+  DiskImage log_device;
   std::map<ServerId, DiskImage> host_records;  // Of each disk that has run on the host.
   // The device with the host record of `disk`, and its DeviceCounters::write_count at that time.
   SimulatedDevice* host_record_device = nullptr;
@@ -58,6 +60,10 @@ class SimulatedServer {
   [[nodiscard]] SimulatedProcess& get_process() const { return process_; }
   server::ServerOptions& get_options() { return options_; }
   SimulatedDevice& get_device() { return device_; }
+  // Null if the server has none.
+  SimulatedDevice* get_log_device() { return log_device_ ? &*log_device_ : nullptr; }
+  // Replaces the disk and the log device. The server must be stopped.
+  void restore_disk(const HostImage& image);
   // The device with the host record of the disk that has started last. Null before the first start.
   [[nodiscard]] SimulatedDevice* get_host_record_device() const { return host_record_device_; }
   [[nodiscard]] HostImage copy_host() const;
@@ -78,6 +84,8 @@ class SimulatedServer {
   SimulatedProcess& process_;
   SimulatedDevice device_;
   std::optional<EmulatedDevice> emulated_device_;
+  std::optional<SimulatedDevice> log_device_;
+  std::optional<EmulatedDevice> emulated_log_device_;
   std::map<ServerId, std::shared_ptr<SimulatedDevice>> host_records_;
   SimulatedDevice* host_record_device_ = nullptr;
   consensus::CommitObserver commit_observer_;

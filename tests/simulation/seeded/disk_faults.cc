@@ -27,16 +27,33 @@ bool try_damage_disk(RunContext& context, SimulatedServer& server) {
   return true;
 }
 
+SimulatedDevice& draw_device(const Fault& fault) {
+  SimulatedDevice* log_device = fault.server.get_log_device();
+  return log_device != nullptr && fault.context.random.draw_bool(0.5) ? *log_device : fault.server.get_device();
+}
+
 void erase_disk(RunContext& context, SimulatedServer& server) {
   server.crash(CrashKind::kPowerLoss);
-  server.get_device().restore_image({});
+  server.restore_disk({});
   context.durability.record_replacement(server.get_name(), false);
   context.erased_server_names.insert(server.get_name());
   context.has_latent_corruption = false;
 }
 
+// The log device becomes empty or that of another server, so that the server refuses to start until it is erased.
+bool try_swap_log_device(RunContext& context, SimulatedServer& server) {
+  const std::vector<SimulatedServer*> servers = context.list_servers();
+  const SimulatedServer& other = *draw_element(context.random, servers);
+  if (!try_record_corruption(context, server)) return false;
+  FEDPOOL_COVER("disk.log_device_swapped");
+  server.crash(CrashKind::kPowerLoss);
+  server.get_log_device()->restore_image(&other == &server ? DiskImage() : other.copy_host().log_device);
+  return true;
+}
+
 Task<> install_empty_disk(Fault fault) {
-  if (!try_erase_disk(fault.context, fault.server)) co_return;
+  const bool is_log_device = &draw_device(fault) == fault.server.get_log_device();
+  if (!(is_log_device ? try_swap_log_device : try_erase_disk)(fault.context, fault.server)) co_return;
   co_await fault.wait_for_end();
   restart_server(fault.server);
 }
@@ -70,9 +87,11 @@ template <BlockDamage kDamage>
 Task<> corrupt_disk(Fault fault) {
   if (!try_record_corruption(fault.context, fault.server)) co_return;
   Random& random = fault.context.random;
-  SimulatedDevice& device = fault.server.get_device();
-  const uint64_t first_block =
-      random.draw_bool(0.7) ? store::compute_geometry(device.get_size_bytes()).data.address : 0;
+  SimulatedDevice& device = draw_device(fault);
+  const uint64_t data_address = &device == fault.server.get_log_device()
+                                    ? store::kLogLabelCount
+                                    : store::compute_geometry(device.get_size_bytes()).data.address;
+  const uint64_t first_block = random.draw_bool(0.7) ? data_address : 0;
   const double probability = draw_value(random, {0.02, 0.3, 1.0});
   for (const uint64_t block : device.get_image().list_nonzero_blocks()) {
     if (block < first_block || !random.draw_bool(probability)) continue;
@@ -86,24 +105,28 @@ Task<> corrupt_disk(Fault fault) {
 
 template <bool DeviceOptions::* kFlag>
 Task<> fail_operations(Fault fault) {
-  fault.server.get_device().get_options().*kFlag = true;
+  bool& is_failing = draw_device(fault).get_options().*kFlag;
+  is_failing = true;
   co_await fault.wait_for_end();
-  fault.server.get_device().get_options().*kFlag = false;
+  is_failing = false;
 }
 
 Task<> fail_syncs(Fault fault) {
-  fault.server.get_device().get_options().caches_failed_syncs = fault.context.random.draw_bool(0.5);
+  for (SimulatedDevice* device : {&fault.server.get_device(), fault.server.get_log_device()}) {
+    if (device != nullptr) device->get_options().caches_failed_syncs = fault.context.random.draw_bool(0.5);
+  }
   co_await fail_operations<&DeviceOptions::fails_syncs>(fault);
 }
 
 Task<> stall_disk(Fault fault) {
-  fault.server.get_device().set_stalled(true);
+  SimulatedDevice& device = draw_device(fault);
+  device.set_stalled(true);
   co_await fault.wait_for_end();
-  fault.server.get_device().set_stalled(false);
+  device.set_stalled(false);
 }
 
 Task<> slow_down_disk(Fault fault) {
-  Duration& max_latency = fault.server.get_device().get_options().max_latency;
+  Duration& max_latency = draw_device(fault).get_options().max_latency;
   max_latency = draw_log_uniform(fault.context.random, 2ms, 500ms);
   co_await fault.wait_for_end();
   max_latency = fault.server.get_options().profile.latency;
@@ -248,12 +271,18 @@ bool DiskSnapshot::try_restore(double host_probability) {
   context_.has_latent_corruption = is_corrupt_;
   if (may_be_unformatted_) context_.erased_server_names.insert(server_.get_name());
   server_.crash(!restores_host && context_.random.draw_bool(0.3) ? CrashKind::kKill : CrashKind::kPowerLoss);
+  if (server_.get_log_device() != nullptr && context_.random.draw_bool(0.5) && try_record_corruption(context_, server_)) {
+    // Only one of the two devices is stale, so the blocks that are in the log or have left it may be corrupt.
+    FEDPOOL_COVER("disk.one_device_stale");
+    const auto present_device = context_.random.draw_bool(0.5) ? &HostImage::disk : &HostImage::log_device;
+    image_.*present_device = server_.copy_host().*present_device;
+  }
   if (restores_host) {
     FEDPOOL_COVER("disk.host_restored");
     log_info("restoring the host of {}", server_.get_name());
     server_.restore_host(image_);
   } else {
-    server_.get_device().restore_image(std::move(image_.disk));
+    server_.restore_disk(image_);
   }
   context_.durability.record_replacement(server_.get_name(),
                                          context_.corrupted_server_names.contains(server_.get_name()));

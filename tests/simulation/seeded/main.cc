@@ -124,7 +124,8 @@ int main(int argument_count, char** arguments) {
                                                                {"late_volumes", kLateVolumes},
                                                                {"failed_writes", kFailedWrites},
                                                                {"full_disks", kFullDisks},
-                                                               {"old_disks", kOldDisks},
+                                                               {"log_devices", kLogDevices},
+{"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")

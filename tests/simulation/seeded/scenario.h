@@ -46,6 +46,7 @@ enum class Focus {
   kRestoredHosts,   // The same with whole hosts and failed host records. Some seeds show a known issue.
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
   kFullDisks,       // Full volumes with only the undo space of sold-out servers, and gateways that crash.
+  kLogDevices,      // Every server has a log device, which disk faults hit by itself too.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.
@@ -105,6 +106,7 @@ struct Scenario {
   // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.
   bool trusts_host_records = false;
   uint64_t min_device_bytes = 0;
+  bool has_log_devices = false;
   // If nonzero, every device is limited to it, so that a repair takes seconds.
   uint64_t device_bytes_per_second = 0;
   // If nonzero, the first volume is filled with requests of this size before the faults start.

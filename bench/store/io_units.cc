@@ -1,7 +1,9 @@
 #include <numeric>
+#include <set>
 
 #include "benchmarks.h"
 #include "runtime/emulated_device.h"
+#include "runtime/parallel.h"
 #include "shaper/store_pacing.h"
 #include "simulation/runtime/simulation.h"
 #include "support.h"
@@ -41,6 +43,7 @@ class IoUnitsBenchmark {
       run_phase(phase == 1 ? options_.backfill_fraction : 0);
     }
     snapshot_tasks_.cancel_all();
+    link_tasks_.cancel_all();
     measure_scan();
     if (options_.idle_seconds > 0) {
       memory_.io_units = 0;
@@ -148,36 +151,47 @@ class IoUnitsBenchmark {
 
   Task<> run_snapshots() {
     for (const uint64_t block_count = blocks_by_rank_.size();; slot_begin_ += block_count) {
-      is_preserved_.assign(block_count, false);
+      cut_ = writes_.take_version();
       unpreserved_count_ = static_cast<int64_t>(options_.snapshot_share * block_count);
       if (options_.snapshot_interval_seconds == 0) co_return;
       co_await sleep_for(process_, options_.snapshot_interval_seconds * 1s);
       unpreserved_count_ = 0;
       check_status(co_await store_->write_blocks(
-          {kBenchmarkObject, {slot_begin_, slot_begin_ + block_count}, writes_.make_write({0, 1}).version}));
+          {kBenchmarkObject, {slot_begin_, slot_begin_ + block_count}, writes_.take_version()}));
     }
   }
 
-  // The links precede the write in its commit, which keeps the same blocks as links after a reversible write.
+  // As on a replica, the watermark passes a write only after the links to what it has replaced.
   Task<> write_and_preserve(BlockRange blocks) {
-    for (uint64_t index = blocks.begin; index < blocks.end && unpreserved_count_ > 0; ++index) {
-      if (is_preserved_[index]) continue;
-      is_preserved_[index] = true;
-      --unpreserved_count_;
-      snapshot_tasks_.spawn(link_block(index));
-    }
-    check_status(co_await store_->write_blocks(writes_.make_write(blocks)));
+    BlockWrite write = writes_.make_write(blocks);
+    if (options_.snapshot_share == 0) co_return check_status(co_await store_->write_blocks(std::move(write)));
+    const Version version = write.version;
+    unsettled_sequences_.insert(version.sequence);
+    write.is_reversible = true;
+    write.watermark = {version.epoch, *unsettled_sequences_.begin() - 1};
+    check_status(co_await store_->write_blocks(std::move(write)));
+    link_tasks_.spawn(link_replaced_blocks({version, blocks}));
   }
 
-  Task<> link_block(uint64_t block_index) {
-    const BlockRange block{block_index, block_index + 1};
-    const Result<ExtentList> extents = co_await store_->read_extents(kBenchmarkObject, block, {}, 1);
-    const Status status = co_await store_->write_blocks({.object_id = kBenchmarkObject,
-                                                         .blocks = {slot_begin_ + block.begin, slot_begin_ + block.end},
-                                                         .version = writes_.make_write(block).version,
-                                                         .link_sources = {{extents.value().at(0).version, block}},
-                                                         .is_deferrable = true});
-    if (!absl::IsNotFound(status)) check_status(status);
+  Task<> link_replaced_blocks(VersionedRange write) {
+    const auto skip_write = [&](Version version, uint64_t /*block_index*/) {
+      return version < write.version ? WriteVisibility::kVisible : WriteVisibility::kSkipped;
+    };
+    std::vector<BlockWrite> links;
+    const Result<ExtentList> replaced = co_await store_->read_prior_extents(kBenchmarkObject, write.blocks, skip_write);
+    for (const Extent& extent : replaced.value()) {
+      if (extent.version > cut_ || unpreserved_count_ <= 0) continue;
+      unpreserved_count_ -= static_cast<int64_t>(extent.blocks.size());
+      links.push_back({.object_id = kBenchmarkObject,
+                       .blocks = {slot_begin_ + extent.blocks.begin, slot_begin_ + extent.blocks.end},
+                       .version = writes_.take_version(),
+                       .link_sources = {{extent.version, extent.blocks}},
+                       .is_deferrable = true});
+    }
+    co_await run_in_parallel(process_, links.size(), kMaxTransferBlocks, [&](size_t index) -> Task<> {
+      check_status(co_await store_->write_blocks(std::move(links[index])));
+    });
+    unsettled_sequences_.erase(write.version.sequence);
   }
 
   Task<> run_request() {
@@ -225,9 +239,11 @@ class IoUnitsBenchmark {
   std::vector<Duration> read_latencies_;
   std::vector<Duration> write_latencies_;
   uint64_t slot_begin_ = kAllBlocks.end / 2;
-  std::vector<bool> is_preserved_;  // By block index, in the present snapshot.
+  Version cut_;  // Of the present snapshot.
   int64_t unpreserved_count_ = 0;   // How many more blocks it may retain.
+  std::set<uint64_t> unsettled_sequences_;
   TaskScope snapshot_tasks_;
+  TaskScope link_tasks_;
 };
 
 }  // namespace

@@ -100,9 +100,11 @@ class WriteFactory {
   // `compressible_share` of the writes have blocks that are random except for 256 bytes of zeros.
   explicit WriteFactory(double compressible_share = 0) : compressible_share_(compressible_share) {}
 
+  Version take_version() { return {version_.epoch, ++version_.sequence}; }
+
   BlockWrite make_write(BlockRange blocks) {
     const Version watermark = version_;
-    ++version_.sequence;
+    take_version();
     const Pattern& pattern = random_.draw_bool(compressible_share_) ? compressible_ : incompressible_;
     return {.object_id = kBenchmarkObject,
             .blocks = blocks,

@@ -20,6 +20,7 @@ void WriteBackCache::set_state(Entry& entry, State state) {
   if (entry.is_linked()) --counts_[entry.state];
   entry.unlink();
   entry.state = state;
+  if (state == kClean) entry.pages = {};
   queues_[state].push_back(entry);
   ++counts_[state];
 }
@@ -35,12 +36,10 @@ void WriteBackCache::erase_entry(Entry& entry) {
   entries_.erase(Key(entry.key));
 }
 
-void WriteBackCache::report_orphan(const Entry& entry) {
-  handle_orphan({entry.key.first, {entry.key.second, entry.key.second + 1}});
-}
+void WriteBackCache::report_orphan(Key key) { handle_orphan({key.first, {key.second, key.second + 1}}); }
 
 void WriteBackCache::drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs) {
-  report_orphan(entry);
+  report_orphan(entry.key);
   release_home(entry, freed_runs);
   erase_entry(entry);
 }
@@ -138,7 +137,7 @@ void WriteBackCache::abandon_awaited_homes(size_t max_count) {
   }
 }
 
-void WriteBackCache::assign_other_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run) {
+size_t WriteBackCache::assign_other_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run) {
   absl::InlinedVector<Entry*, kCellBlocks> group;
   const auto [object_id, begin] = queues_[kHomeless].front().key;
   for (Entry& entry : queues_[kHomeless]) {
@@ -151,8 +150,9 @@ void WriteBackCache::assign_other_homes(absl::FunctionRef<std::optional<BlockRun
     entry->home = run ? run->address + offset++ : kNoAddress;
     entry->reserving_commit_number = 0;
     set_state(*entry, run ? kIdle : kClean);
-    if (!run) report_orphan(*entry);
+    if (!run) report_orphan(entry->key);
   }
+  return group.size();
 }
 
 void WriteBackCache::reserve_homes(uint64_t commit_number, std::vector<BlockRun>& freed_runs) {
@@ -177,7 +177,7 @@ void WriteBackCache::move_block(const Block& block, BlockAddress home, std::vect
   if (!is_current(key, block.version, block.checksum) ||
       (present != entries_.end() && present->second.has_write_in_flight())) {
     freed_runs.push_back({home, 1});
-    return;
+    return report_orphan(key);
   }
   if (present != entries_.end()) drop_entry(present->second, freed_runs);
   Entry& entry = entries_[key];
@@ -185,6 +185,7 @@ void WriteBackCache::move_block(const Block& block, BlockAddress home, std::vect
   entry.home = home;
   entry.version = block.version;
   entry.checksum = block.checksum;
+  entry.pages = index_.pin_pages({block.object_id, {block.block_index, block.block_index + 1}});
   std::ranges::copy(block.data, entry.data.begin());
   set_state(entry, kMoving);
 }

@@ -55,8 +55,8 @@ class WriteBackCache {
   // `run`, and the oldest ones beyond `max_count`.
   void abandon_awaited_homes(BlockRun run);
   void abandon_awaited_homes(size_t max_count);
-  // Gives the oldest adjacent homeless entries new homes. `allocate_run` takes a maximum length.
-  void assign_other_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run);
+  // Gives the oldest adjacent homeless entries new homes, and returns their number. `allocate_run` takes a maximum length.
+  size_t assign_other_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run);
 
   // Makes the allocated, reusable block at `home` the home of `block`, unless `block` has changed or is being written
   // back. Appends the home that is not used to `freed_runs`.
@@ -110,6 +110,7 @@ class WriteBackCache {
     uint64_t reserving_commit_number = 0;
     Version version;
     uint32_t checksum = 0;
+    PinnedPages pages;  // Of a move, which would fail without them.
     std::array<uint8_t, kBlockBytes> data;
 
     [[nodiscard]] bool has_home() const { return state != kClean && state != kHomeless; }
@@ -123,7 +124,7 @@ class WriteBackCache {
   Entry* find_victim(Eviction eviction);
   void release_home(Entry& entry, std::vector<BlockRun>& freed_runs);
   void abandon_awaited_home(Entry& entry);
-  void report_orphan(const Entry& entry);
+  void report_orphan(Key key);
   void erase_entry(Entry& entry);
   // Sets the home of `entry`, whose block had `previous` and is now in the log.
   void assign_home(Entry& entry, BlockAddress vacant_home, const StoredExtent& previous,

@@ -142,7 +142,7 @@ void WriteBackController::start_write_backs() {
   cache_.abandon_awaited_homes(std::max(get_limit_blocks() / 2, kMinAwaitingBlocks));
   while (cache_.has_homeless_block()) {
     FEDPOOL_COVER("store.retained_home_replaced");
-    cache_.assign_other_homes(std::bind_front(&BlockAllocator::allocate_stray_run, &allocator_));
+    displaced_count_ += cache_.assign_other_homes(std::bind_front(&BlockAllocator::allocate_stray_run, &allocator_));
   }
   // More would only queue in the device, ahead of the tenants.
   const size_t max_urgent_count = options_.profile.get_parallelism() + 1;

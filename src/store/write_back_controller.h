@@ -37,6 +37,8 @@ class WriteBackController {
   // Moves `blocks` to the allocated blocks from `address` on; see WriteBackCache::move_block.
   void move_blocks(std::span<const WriteBackCache::Block> blocks, BlockAddress address);
   [[nodiscard]] bool can_move_blocks() const;
+  // Returns the number of blocks that have got a home outside their cell since the last call.
+  uint64_t take_displaced_count() { return std::exchange(displaced_count_, 0); }
 
   [[nodiscard]] const WriteBackCache& get_cache() const { return cache_; }
   WriteBackCache& get_cache() { return cache_; }
@@ -71,6 +73,7 @@ class WriteBackController {
   // Write-backs in flight with and without a permit.
   size_t paced_count_ = 0;
   size_t urgent_count_ = 0;
+  uint64_t displaced_count_ = 0;
   bool is_short_of_blocks_ = false;
   bool is_awaiting_permit_ = false;
   bool has_recent_write_ = false;

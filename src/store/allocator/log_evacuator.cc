@@ -77,6 +77,7 @@ Task<> LogEvacuator::run_moves() {
       continue;
     }
     cell_ids_.erase({object_id, begin});
+    const PinnedPages pages = index_.pin_pages(cell);
     const CellLayout layout(index_, cache_, cell);
     const auto is_orphan = [&](uint64_t offset) { return log_.contains({layout.addresses[offset], 1}); };
     if (std::ranges::none_of(std::views::iota(uint64_t{0}, kCellBlocks), is_orphan)) continue;

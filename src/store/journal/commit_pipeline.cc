@@ -347,7 +347,7 @@ void CommitPipeline::add_releases(Commit& commit) {
 
 void CommitPipeline::write_commit(Commit& commit) {
   const BlockAddress inline_tail = planner_.place_commit(commit.changes, commit.growth.data_blocks);
-  if (defragmenter_ && commit.growth.data_blocks > 0) defragmenter_->handle_commit(planner_.take_stray_count());
+  if (defragmenter_ && commit.growth.data_blocks > 0) defragmenter_->handle_commit(planner_.take_stray_count() + write_back_.take_displaced_count());
   add_relocations(commit);
   add_releases(commit);
   commit.layout = encode_commit(commit.changes, inline_tail, journal_, allocator_, writes_);

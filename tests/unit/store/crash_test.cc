@@ -103,6 +103,13 @@ class CrashTester : StoreHarness {
     run();
   }
 
+  // Commits go to a log device, which is small enough to overflow.
+  void run_with_log_device() {
+    add_log_device(kMinLogDeviceBytes);
+    log_device->get_options().max_latency = draw_bool(0.5) ? 200us : 2ms;
+    seed_ % 3 == 0 ? run_paged() : run();
+  }
+
   void run() {
     ASSERT_OK(open(draw_options()));
     // In some runs the objects together exceed the capacity.
@@ -278,7 +285,7 @@ class CrashTester : StoreHarness {
   void crash_and_recover() {
     crash(draw_crash_kind());
     while (draw_bool(0.4)) {
-      tasks.spawn([&]() -> Task<> { EXPECT_OK((co_await open_store(process, device, {})).status()); });
+      tasks.spawn([&]() -> Task<> { EXPECT_OK((co_await open_store(process, device, {.log_device = get_log_device()})).status()); });
       const uint64_t write_count = device.get_counters().write_count + random_.draw_below(3);
       ASSERT_TRUE(simulation.wait_until(
           [&] { return tasks.is_empty() || device.get_counters().write_count > write_count; }, 10s));
@@ -423,6 +430,16 @@ TEST(StoreCrashTest, MatchesModelWithSharedPageBlocks) {
   EXPECT_GT(compaction_count, 0);
 }
 
+TEST(StoreCrashTest, MatchesModelWithALogDevice) {
+  static uint64_t next_seed = GTEST_FLAG_GET(random_seed) * uint64_t{1000000};
+  for (int count = 0; count < 60 && !HasFailure(); ++count) {
+    const uint64_t seed = ++next_seed;
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    CrashTester(seed).run_with_log_device();
+  }
+  EXPECT_GT(test_hooks::get_coverage_counts().at("store.log_orphan_moved"), 0);
+}
+
 TEST(StoreCrashTest, MatchesModelWithAFullIndex) {
   uint64_t& full_count = test_hooks::get_coverage_counts().at("store.page_region_full") = 0;
   for (const uint64_t seed : {7000087, 7000161}) CrashTester(seed).run_paged();
@@ -437,7 +454,11 @@ TEST(StoreCrashTest, DetectsPlantedBugs) {
     for (uint64_t seed = 1; seed <= 500 && failures.size() == 0; ++seed) {
       const testing::ScopedFakeTestPartResultReporter reporter(&failures);
       CrashTester tester(seed);
-      name.starts_with("store.paged") ? tester.run_paged() : tester.run();
+      if (name.starts_with("store.logged")) {
+        tester.run_with_log_device();
+      } else {
+        name.starts_with("store.paged") ? tester.run_paged() : tester.run();
+      }
     }
     is_enabled = false;
     EXPECT_GT(failures.size(), 0) << name;

@@ -16,7 +16,8 @@ constexpr uint64_t kBatchWrites = 3;
 // Writes are reversible and released by the next batch, like those of a replica.
 class CostHarness : public StoreHarness {
  public:
-  CostHarness(uint64_t fill_percent, History history, StoreOptions options = {}) {
+  CostHarness(uint64_t fill_percent, History history, StoreOptions options = {}, uint64_t log_device_bytes = 0) {
+    add_log_device(log_device_bytes);
     options.uses_write_back = history != History::kFragmented;
     EXPECT_OK(open(std::move(options)));
     block_count_ = round_up(store->get_capacity_bytes() / kBlockBytes * fill_percent / 100, kCellBlocks);
@@ -31,7 +32,10 @@ class CostHarness : public StoreHarness {
     for (const uint64_t size : {1, 4, 16, 7, 1}) measure_writes(size, block_count_ / size / 4, /*batch_writes=*/2);
     if (history == History::kAged) return;
     EXPECT_OK(restart());
-    // The device converges while it has a load.
+    converge_under_load();
+  }
+
+  void converge_under_load() {
     for (int second = 0; second < 300; ++second) {
       measure_writes(1 + second % 4, 30, kBatchWrites);
       simulation.advance_time(1s);
@@ -49,9 +53,17 @@ class CostHarness : public StoreHarness {
         block_write.is_reversible = true;
         if (!retains_versions) block_write.watermark = watermark;
         EXPECT_OK(co_await store->write_blocks(block_write));
+        if (snapshot_blocks_left_ > 0) co_await link_replaced_blocks({block_write.version, block_write.blocks});
       }));
     }
     return (device.get_counters().write_units + device.get_counters().read_units) / round_up(write_count, batch_writes);
+  }
+
+  // Overwrites blocks until a snapshot retains `percent` of them.
+  void fill_snapshot(uint64_t percent, uint64_t size) {
+    snapshot_cut_ = version_;
+    snapshot_blocks_left_ = static_cast<int64_t>(block_count_ * percent / 100);
+    while (snapshot_blocks_left_ > 0) measure_writes(size, kBatchWrites, kBatchWrites);
   }
 
   // Returns the units per read, without the help of the cache.
@@ -84,6 +96,25 @@ class CostHarness : public StoreHarness {
   bool retains_versions = false;
 
  private:
+  // The next batch follows at once, and shares its commit with the links.
+  Task<> link_replaced_blocks(VersionedRange write) {
+    const auto skip_write = [&](Version version, uint64_t /*block_index*/) {
+      return version < write.version ? WriteVisibility::kVisible : WriteVisibility::kSkipped;
+    };
+    const Result<ExtentList> replaced = co_await store->read_prior_extents(kObject, write.blocks, skip_write);
+    for (const Extent& extent : replaced.value()) {
+      if (extent.version > snapshot_cut_) continue;
+      snapshot_blocks_left_ -= static_cast<int64_t>(extent.blocks.size());
+      tasks.spawn(write_link({.object_id = kObject,
+                              .blocks = {block_count_ + extent.blocks.begin, block_count_ + extent.blocks.end},
+                              .version = {version_.epoch, ++version_.sequence},
+                              .link_sources = {{extent.version, extent.blocks}},
+                              .is_deferrable = true}));
+    }
+  }
+
+  Task<> write_link(BlockWrite link) { EXPECT_OK(co_await store->write_blocks(std::move(link))); }
+
   BlockRange draw_range(uint64_t size, uint64_t alignment) {
     const uint64_t begin = simulation.get_random().draw_below((block_count_ - size) / alignment) * alignment;
     return {begin, begin + size};
@@ -91,6 +122,8 @@ class CostHarness : public StoreHarness {
 
   uint64_t block_count_;
   Version version_{2, 0};
+  Version snapshot_cut_;
+  int64_t snapshot_blocks_left_ = 0;
 };
 
 void expect_write_bounds(CostHarness& harness) {
@@ -119,6 +152,44 @@ TEST_P(StoreCostTest, StaysWithinItsBounds) {
 INSTANTIATE_TEST_SUITE_P(FillsAndAges, StoreCostTest,
                          testing::Combine(testing::Values(50, 60, 87, 95),
                                           testing::Values(History::kFresh, History::kAged, History::kFragmented)));
+
+// The parameters are the fill without the snapshot, and the size of the first overwrites.
+class SnapshotCostTest : public testing::TestWithParam<std::tuple<uint64_t, uint64_t>> {};
+
+TEST_P(SnapshotCostTest, BoundsHoldAgainOnceTheCellsAreGathered) {
+  const auto [fill_percent, size] = GetParam();
+  CostHarness harness(fill_percent, History::kAged);
+  harness.simulation.advance_time(200s);
+  harness.fill_snapshot(/*percent=*/10, size);
+  for (const uint64_t write_size : {1, 2, 4, 8, 16}) {
+    EXPECT_LE(harness.measure_writes(write_size, 6000 / write_size, kBatchWrites),
+              1.2 * bound_write_units(to_byte_count(write_size)))
+        << "size=" << write_size;
+  }
+  harness.converge_under_load();
+  expect_write_bounds(harness);
+  EXPECT_LE(harness.measure_reads(kCellBlocks), bound_read_units(to_byte_count(kCellBlocks)));
+}
+
+INSTANTIATE_TEST_SUITE_P(FillsAndSizes, SnapshotCostTest, testing::Combine(testing::Values(60, 77), testing::Values(1, 4)));
+
+class LogDeviceCostTest : public StoreCostTest {};
+
+TEST_P(LogDeviceCostTest, DataDevicePaysOnlyTheWriteBacks) {
+  const auto [fill_percent, history] = GetParam();
+  CostHarness harness(fill_percent, history, {}, /*log_device_bytes=*/kMiB);
+  for (const uint64_t size : {1, 2, 4, 8, 16, 64}) {
+    const double bound = kLogDeviceWriteCost * count_io_units(to_byte_count(size));
+    const uint64_t write_count = 12000 / (size + 1);
+    EXPECT_LE(harness.measure_writes(size, write_count, 1, std::min(size, kCellBlocks)), bound) << "size=" << size;
+    // A write that crosses a cell boundary needs two write-backs.
+    EXPECT_LE(harness.measure_writes(size, write_count, kBatchWrites), 1.1 * bound) << "size=" << size;
+  }
+  EXPECT_LE(harness.measure_reads(kCellBlocks), bound_read_units(to_byte_count(kCellBlocks)));
+}
+
+INSTANTIATE_TEST_SUITE_P(FillsAndAges, LogDeviceCostTest,
+                         testing::Combine(testing::Values(30, 87, 95), testing::Values(History::kFresh, History::kAged)));
 
 TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
   const auto measure_saturated_writes = [](uint64_t fill_percent, bool is_oversold) {

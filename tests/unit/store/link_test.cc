@@ -119,7 +119,9 @@ class StoreLinkCrashTest : public testing::TestWithParam<uint64_t>, protected St
     Version version;
   };
 
-  StoreLinkCrashTest() : StoreHarness(GetParam() % 2 == 0 ? 8 * kMiB : 24 * kMiB, GetParam()) {}
+  StoreLinkCrashTest() : StoreHarness(GetParam() % 2 == 0 ? 8 * kMiB : 24 * kMiB, GetParam()) {
+    if (GetParam() % 4 == 1) add_log_device(kMinLogDeviceBytes);
+  }
   ~StoreLinkCrashTest() override { tasks.cancel_all(); }
 
   void open_store() { ASSERT_OK(open({.memory_limit_bytes = GetParam() % 3 == 0 ? 1U : 0U})); }

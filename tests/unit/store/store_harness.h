@@ -52,7 +52,15 @@ struct StoreHarness {
   explicit StoreHarness(uint64_t size_bytes = 64 * kMiB, uint64_t seed = 1)
       : simulation(seed), process(simulation.add_process("server")), device(process, {.size_bytes = size_bytes}) {}
 
+  // Adds none if `size_bytes` is 0.
+  void add_log_device(uint64_t size_bytes) {
+    if (size_bytes > 0) log_device.emplace(process, simulation::DeviceOptions{.size_bytes = size_bytes});
+  }
+
+  Device* get_log_device() { return log_device ? &*log_device : nullptr; }
+
   Status open(StoreOptions options = {}) {
+    options.log_device = get_log_device();
     Result<std::unique_ptr<Store>> result = simulation.run_task(open_store(process, faults, std::move(options)));
     FEDPOOL_RETURN_IF_ERROR(result.status());
     store = *std::move(result);
@@ -102,6 +110,7 @@ struct StoreHarness {
   simulation::Simulation simulation;
   simulation::SimulatedProcess& process;
   simulation::SimulatedDevice device;
+  std::optional<simulation::SimulatedDevice> log_device;
   FaultyDevice faults{process, device};
   std::unique_ptr<Store> store;
   TaskScope tasks;

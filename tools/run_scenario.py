@@ -5,6 +5,7 @@ Exits 0 only if every safety gate and every expectation of the scenario holds. S
 """
 
 import argparse
+import dataclasses
 import json
 import os
 import resource
@@ -48,6 +49,7 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
         help="ignore the expectations on wall-clock time, and wait until the cluster has settled",
     )
     parser.add_argument("--encrypt-links", action="store_true", help="encrypt the links within a host too")
+    parser.add_argument("--log-devices", action="store_true", help="as the key log_devices of a scenario")
     group = parser.add_argument_group(
         "multi-host runs", "Start one runner per host, all with the same --base-port and secret."
     )
@@ -67,6 +69,8 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
     arguments = parser.parse_args()
     try:
         scenario = load_scenario(arguments.scenario)
+        if arguments.log_devices:
+            scenario = dataclasses.replace(scenario, log_devices=True)
         if arguments.untimed:
             scenario = make_untimed(scenario)
         for event in scenario.events:

@@ -227,7 +227,8 @@ class ScenarioRun {
                                   generation.at("latency_us").get<int>() * 1us},
                       .emulates_device = true};
           if (options_.uses_log_devices || scenario_.value("log_devices", false)) {
-            hardware.log_device_bytes = round_up(std::max(hardware.device_bytes / 100, store::kMinLogDeviceBytes), kBlockBytes);
+            hardware.log_device_bytes =
+                round_up(std::max(hardware.device_bytes / 100, store::kMinLogDeviceBytes), kBlockBytes);
           }
         }};
   }

@@ -239,8 +239,8 @@ class IoUnitsBenchmark {
   std::vector<Duration> read_latencies_;
   std::vector<Duration> write_latencies_;
   uint64_t slot_begin_ = kAllBlocks.end / 2;
-  Version cut_;  // Of the present snapshot.
-  int64_t unpreserved_count_ = 0;   // How many more blocks it may retain.
+  Version cut_;                    // Of the present snapshot.
+  int64_t unpreserved_count_ = 0;  // How many more blocks it may retain.
   std::set<uint64_t> unsettled_sequences_;
   TaskScope snapshot_tasks_;
   TaskScope link_tasks_;

@@ -143,6 +143,7 @@ proto::RackSummary sum_racks(const std::vector<proto::RackSummary>& racks) {
     sum.set_maintenance_down_count(sum.maintenance_down_count() + rack.maintenance_down_count());
     if (rack.advertised_iops() > 0 && (sum.advertised_iops() == 0 || rack.write_surcharge() < sum.write_surcharge()))
       sum.set_write_surcharge(rack.write_surcharge());
+    sum.set_log_device_iops(sum.log_device_iops() + rack.log_device_iops());
     sum.set_advertised_capacity_bytes(sum.advertised_capacity_bytes() + rack.advertised_capacity_bytes());
     sum.set_advertised_iops(sum.advertised_iops() + rack.advertised_iops());
     sum.set_closed_capacity_bytes(sum.closed_capacity_bytes() + rack.closed_capacity_bytes());
@@ -180,6 +181,12 @@ std::string format_state_counts(const StateCounts& counts) {
     if (count > 0 || items.empty()) items.push_back(format_count(count) + " " + state);
   }
   return fmt::to_string(fmt::join(items, ", "));
+}
+
+double compute_true_write_surcharge(const ClusterStatus& status) {
+  const proto::RackSummary fleet = sum_racks(status.racks);
+  return std::lerp(shaper::kStoreWriteSurcharge, shaper::kLogDeviceWriteSurcharge,
+                   static_cast<double>(fleet.log_device_iops()) / std::max<double>(1, fleet.advertised_iops()));
 }
 
 uint64_t sum_sold_iops(const ClusterStatus& status, double write_surcharge) {

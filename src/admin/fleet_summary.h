@@ -61,6 +61,8 @@ struct RackLossAssessment {
 // status reports the rest.
 proto::PoolTarget get_granted_target(const proto::PoolStatus& pool);
 
+// Returns the bound of the stores, as a mean over the advertised IOPS.
+double compute_true_write_surcharge(const ClusterStatus& status);
 // Returns what the granted targets of the pools cost with `write_surcharge`.
 uint64_t sum_sold_iops(const ClusterStatus& status, double write_surcharge);
 

@@ -220,7 +220,7 @@ Json make_json(const ClusterStatus& status) { return make_json(status, status.po
 Json make_json(const ClusterStatus& status, std::span<const proto::PoolStatus> pools, PoolDetail detail) {
   Json document = make_rack_totals(sum_racks(status.racks));
   document["sold_iops"] = {{"nominal", sum_sold_iops(status, 0)},
-                           {"true", sum_sold_iops(status, shaper::kStoreWriteSurcharge)}};
+                           {"true", sum_sold_iops(status, compute_true_write_surcharge(status))}};
   document["pool_counts"] = make_state_counts(count_pools_by_state(status.pools));
   const RackLossAssessment assessment = assess_rack_loss(status);
   document["largest_rack_loss"] = {{"rack", assessment.rack},

@@ -63,7 +63,8 @@ Result<SavedProfile> read_profile(const Path& path) {
 }
 
 Task<Result<ServerId>> open_unused_store(Runtime& runtime, Device& device, Device* log_device) {
-  const auto store = co_await store::open_store(runtime, device, {.handle_fatal_error = [](const Status&) {}, .log_device = log_device});
+  const auto store = co_await store::open_store(runtime, device,
+                                                {.handle_fatal_error = [](const Status&) {}, .log_device = log_device});
   if (!store.ok()) co_return store.status();
   if ((*store)->get_used_bytes() == 0) co_return (*store)->get_server_id();
   co_return absl::FailedPreconditionError(
@@ -71,7 +72,8 @@ Task<Result<ServerId>> open_unused_store(Runtime& runtime, Device& device, Devic
       "--iops, --bandwidth and --latency");
 }
 
-Task<Result<DeviceProfile>> load_or_measure_profile(Runtime& runtime, Device& device, Device* log_device, const Arguments& arguments) {
+Task<Result<DeviceProfile>> load_or_measure_profile(Runtime& runtime, Device& device, Device* log_device,
+                                                    const Arguments& arguments) {
   const Path path = get_profile_path(arguments);
   const Result<std::optional<store::StoreLabel>> label = co_await store::read_label(device);
   FEDPOOL_CO_RETURN_IF_ERROR(label.status());
@@ -208,7 +210,8 @@ Result<std::unique_ptr<Device>> open_log_device(LinuxRuntime& runtime, const Arg
   return device;
 }
 
-Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, Device* log_device, const Arguments& arguments) {
+Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, Device* log_device,
+                                                   const Arguments& arguments) {
   Result<DeviceProfile> profile = DeviceProfile();
   if (!arguments.contains("--iops") || !arguments.contains("--bandwidth") || !arguments.contains("--latency")) {
     profile = co_await load_or_measure_profile(runtime, device, log_device, arguments);

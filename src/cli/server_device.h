@@ -26,6 +26,7 @@ Result<std::unique_ptr<Device>> open_log_device(LinuxRuntime& runtime, const Arg
 
 // Returns --iops, --bandwidth and --latency. Absent values come from a measurement, which runs once, while the device
 // holds no tenant data, and is saved in --data-dir with the identity of the device.
-Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, Device* log_device, const Arguments& arguments);
+Task<Result<DeviceProfile>> resolve_device_profile(Runtime& runtime, Device& device, Device* log_device,
+                                                   const Arguments& arguments);
 
 }  // namespace fedpool::cli

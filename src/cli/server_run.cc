@@ -114,7 +114,8 @@ Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& 
   if (!log_device.ok()) return log_device.status();
   address.save_host();
   Task<> termination = runtime.wait_for_termination_signal();
-  const Result<DeviceProfile> profile = runtime.run(resolve_device_profile(runtime, **device, log_device->get(), arguments));
+  const Result<DeviceProfile> profile =
+      runtime.run(resolve_device_profile(runtime, **device, log_device->get(), arguments));
   if (!profile.ok()) return profile.status();
 
   const bool is_emulated = arguments.is_enabled("--emulate-device");
@@ -168,7 +169,8 @@ Status run_server(const Arguments& given_arguments) {
     return absl::InvalidArgumentError("--slowdown-file requires --emulate-device");
   }
   for (const std::string flag : {"--device", "--log-device"}) {
-    if (arguments.is_enabled("--wait-for-device") && arguments.contains(flag)) wait_for_device(flag, arguments.get_text(flag));
+    if (arguments.is_enabled("--wait-for-device") && arguments.contains(flag))
+      wait_for_device(flag, arguments.get_text(flag));
   }
   const Result<rpc::EndpointOptions> endpoint_options = load_endpoint_options(arguments);
   if (!endpoint_options.ok()) return endpoint_options.status();
@@ -232,7 +234,8 @@ Command make_server_run_command() {
        .type = ValueType::kPath,
        .help = "Second device, at least as fast, that halves the cost of writes; 128MiB of it are used, and the disk "
                "needs it from then on"},
-      {.name = "--wait-for-device", .help = "Wait until --device and --log-device exist and are accessible, instead of failing"},
+      {.name = "--wait-for-device",
+       .help = "Wait until --device and --log-device exist and are accessible, instead of failing"},
       {.name = "--capacity",
        .type = ValueType::kSize,
        .help = "Size of a new data file, or how much of --device to use"},

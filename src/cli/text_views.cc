@@ -13,7 +13,6 @@
 #include "cli/output.h"
 #include "membership/server_record.h"
 #include "pool/state/catalog_commands.h"
-#include "shaper/write_cost.h"
 
 namespace fedpool::cli {
 namespace {
@@ -181,7 +180,8 @@ std::string format_text(const admin::ClusterStatus& status) {
     return format_percentage(admin::sum_sold_iops(status, write_surcharge), admin::get_usable_iops(fleet));
   };
   summary.add_row({"Sold", fmt::format("{} of the IOPS at the true write cost, {} at a cost of 1",
-                                       format_sold_fraction(shaper::kStoreWriteSurcharge), format_sold_fraction(0))});
+                                       format_sold_fraction(admin::compute_true_write_surcharge(status)),
+                                       format_sold_fraction(0))});
   summary.add_row({"Headroom", describe_rack_loss(status)});
   summary.add_row(
       {"Pools", status.pools.empty() ? "none" : admin::format_state_counts(admin::count_pools_by_state(status.pools))});

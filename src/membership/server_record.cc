@@ -44,6 +44,7 @@ void add_to_summary(const proto::ServerOffer& offer, proto::RackSummary& summary
   summary.set_used_metadata_bytes(summary.used_metadata_bytes() + offer.used_metadata_bytes());
   if (summary.advertised_iops() == 0 || offer.write_surcharge() < summary.write_surcharge())
     summary.set_write_surcharge(offer.write_surcharge());
+  if (offer.has_log_device()) summary.set_log_device_iops(summary.log_device_iops() + offer.advertised_iops());
   summary.set_advertised_capacity_bytes(summary.advertised_capacity_bytes() + offer.advertised_capacity_bytes());
   summary.set_advertised_iops(summary.advertised_iops() + offer.advertised_iops());
   summary.set_granted_capacity_bytes(summary.granted_capacity_bytes() + offer.granted_capacity_bytes());

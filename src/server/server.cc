@@ -79,7 +79,7 @@ class StorageServer final : public Server {
     auto store = co_await options_.factories.open_store(runtime_, shaper_->get_metered_device(),
                                                         {.handle_fatal_error = options_.handle_fatal_error,
                                                          .log_device = shaper_->get_metered_log_device(),
-.pacing = shaper::make_store_pacing(*shaper_),
+                                                         .pacing = shaper::make_store_pacing(*shaper_),
                                                          .is_oversold = [this] { return is_oversold_; },
                                                          .profile = options_.profile,
                                                          .memory_limit_bytes = options_.memory_limit_bytes});
@@ -96,8 +96,8 @@ class StorageServer final : public Server {
     co_await detector_->start();
     // A first start may have ended before this, so a disk is new until its server has run the control plane.
     const bool is_new_disk = store_->list_metadata("membership/").empty() && store_->list_metadata("market/").empty();
-    const Result<double> write_surcharge =
-        co_await market::resolve_write_surcharge(*store_, options_.write_cost, is_new_disk, options_.log_device != nullptr);
+    const Result<double> write_surcharge = co_await market::resolve_write_surcharge(
+        *store_, options_.write_cost, is_new_disk, options_.log_device != nullptr);
     FEDPOOL_CO_RETURN_IF_ERROR(write_surcharge.status());
     is_oversold_ = shaper::is_overselling(*write_surcharge);
     ref_.set_server_id(to_number(store_->get_server_id()));
@@ -303,6 +303,7 @@ class StorageServer final : public Server {
     offer.set_granted_capacity_bytes(bid.granted_bytes());
     offer.set_granted_iops(static_cast<uint64_t>(std::ceil(bid.granted_iops())));
     offer.set_write_surcharge(bid.write_surcharge());
+    offer.set_has_log_device(options_.log_device != nullptr);
     offer.set_latency_us(bid.device_latency_us());
     if (reviewed_keys_.size() > 1) {
       for (const rpc::SecretKey& key : reviewed_keys_) offer.add_secret_fingerprints(key.get_fingerprint());

@@ -182,8 +182,8 @@ class DeadlineShaper final : public Shaper {
                              std::min(kMaxReportedOwnBacklog, get_pool(pool_id)->queues[kAboveGrant].service_time);
     const double slowdown = meter_.is_faster_than_declared() ? meter_.get_recent_slowdown()
                                                              : std::max(1.0, meter_.get_sustained_slowdown());
-    const Duration latency =
-        std::max({meter_.get_stall_time(), log_meter_ ? log_meter_->get_stall_time() : 0s, from_seconds(to_seconds(backlog + profile_.latency) * slowdown)});
+    const Duration latency = std::max({meter_.get_stall_time(), log_meter_ ? log_meter_->get_stall_time() : 0s,
+                                       from_seconds(to_seconds(backlog + profile_.latency) * slowdown)});
     return tiers_[kRepair].requests.empty() ? latency : latency + kRepairBacklogLatency;
   }
 
@@ -443,7 +443,8 @@ class DeadlineShaper final : public Shaper {
 
 }  // namespace
 
-std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile, Device* log_device) {
+std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile,
+                                    Device* log_device) {
   return std::make_unique<DeadlineShaper>(scheduler, device, profile, log_device);
 }
 

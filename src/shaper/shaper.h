@@ -97,6 +97,7 @@ class Shaper {
 inline void PermitReleaser::operator()(Shaper* shaper) const { shaper->release_permit(service_time); }
 
 // `scheduler` and the devices must outlive the result. `profile` is the declared performance of each device.
-std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile, Device* log_device = nullptr);
+std::unique_ptr<Shaper> make_shaper(Scheduler& scheduler, Device& device, const DeviceProfile& profile,
+                                    Device* log_device = nullptr);
 
 }  // namespace fedpool::shaper

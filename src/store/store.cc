@@ -242,7 +242,8 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   const JournalKey previous_key = superblock.log_block_count > 0 ? superblock.journal_key : JournalKey{};
   if (options.log_device != nullptr && superblock.log_block_count == 0) {
     superblock.log_block_count =
-        std::min({options.log_device->get_size_bytes(), device_bytes, kMaxLogDeviceBytes}) / kBlockBytes - kLogLabelCount;
+        std::min({options.log_device->get_size_bytes(), device_bytes, kMaxLogDeviceBytes}) / kBlockBytes -
+        kLogLabelCount;
   }
   // The new key invalidates whatever the previous run wrote past the end of its journal.
   runtime.fill_secure_random(superblock.journal_key);

@@ -76,7 +76,8 @@ Task<Result<std::optional<StoreLabel>>> read_label(Device& device);
 // `runtime` and `device` must outlive the store.
 // Writes nothing if it fails with one of these codes:
 //   kInvalidArgument     the device size is outside [kMinDeviceBytes, kMaxDeviceBytes];
-//   kFailedPrecondition  foreign data, an unknown format version, a size below the formatted one, or a log device that is missing,
+//   kFailedPrecondition  foreign data, an unknown format version, a size below the formatted one, or a log device that
+//   is missing,
 //                        of another store or from another run;
 //   kDataLoss            corrupt metadata that has no intact copy.
 Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options);

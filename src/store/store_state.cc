@@ -40,7 +40,8 @@ void MetadataMap::set_reservation(const std::string& owner, uint64_t byte_count)
 
 StoreState::StoreState(const Geometry& geometry, uint64_t memory_limit_bytes)
     // A log device may be added after the recovery.
-    : index(geometry.data.get_end() + kLogLabelCount + kMaxLogBlocks, compute_memory_budget(geometry, memory_limit_bytes).index_bytes) {}
+    : index(geometry.data.get_end() + kLogLabelCount + kMaxLogBlocks,
+            compute_memory_budget(geometry, memory_limit_bytes).index_bytes) {}
 
 bool StoreState::apply_record(JournalRecord& record, std::vector<BlockRun>& freed_runs) {
   const auto apply_alternative = [&]<typename Record>(Record& alternative) {

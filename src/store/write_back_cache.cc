@@ -77,7 +77,8 @@ void WriteBackCache::assign_home(Entry& entry, BlockAddress vacant_home, const S
     entry.home = vacant_home;
     entry.reserving_commit_number = 0;
     set_state(entry, kIdle);
-  } else if (previous.has_data() && !log_device_region_.contains(previous.get_run()) && entries_by_awaited_home_.emplace(previous.address, &entry).second) {
+  } else if (previous.has_data() && !log_device_region_.contains(previous.get_run()) &&
+             entries_by_awaited_home_.emplace(previous.address, &entry).second) {
     entry.home = previous.address;
     set_state(entry, kAwaitingHome);
   } else {

@@ -55,7 +55,8 @@ class WriteBackCache {
   // `run`, and the oldest ones beyond `max_count`.
   void abandon_awaited_homes(BlockRun run);
   void abandon_awaited_homes(size_t max_count);
-  // Gives the oldest adjacent homeless entries new homes, and returns their number. `allocate_run` takes a maximum length.
+  // Gives the oldest adjacent homeless entries new homes, and returns their number. `allocate_run` takes a maximum
+  // length.
   size_t assign_other_homes(absl::FunctionRef<std::optional<BlockRun>(uint64_t)> allocate_run);
 
   // Makes the allocated, reusable block at `home` the home of `block`, unless `block` has changed or is being written
@@ -81,7 +82,9 @@ class WriteBackCache {
   [[nodiscard]] size_t get_block_count() const { return entries_.size(); }
   // Returns the reserved or awaited home of the block, if the cache has it at `version`.
   [[nodiscard]] std::optional<BlockAddress> find_home(ObjectId object_id, uint64_t block_index, Version version) const;
-  [[nodiscard]] size_t get_home_count() const { return entries_.size() - counts_[kClean] - counts_[kAwaitingHome] - counts_[kHomeless]; }
+  [[nodiscard]] size_t get_home_count() const {
+    return entries_.size() - counts_[kClean] - counts_[kAwaitingHome] - counts_[kHomeless];
+  }
   [[nodiscard]] bool has_homeless_block() const { return counts_[kHomeless] > 0; }
   [[nodiscard]] size_t get_waiting_move_count() const { return counts_[kMoving]; }
   // Returns the number of blocks whose write-back has not started.

@@ -66,7 +66,8 @@ bool WriteBackController::does_place_new_data() const {
 }
 
 bool WriteBackController::may_log() const {
-  return geometry_.has_log_device() || compute_fill_fraction() >=
+  return geometry_.has_log_device() ||
+         compute_fill_fraction() >=
              (options_.is_oversold() ? kMinOversoldUrgentFillFraction : kMinUrgentFillFraction) ||
          cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_log_blocks());
 }
@@ -88,7 +89,8 @@ void WriteBackController::move_blocks(std::span<const WriteBackCache::Block> blo
 bool WriteBackController::prepare_log_blocks(uint64_t block_count) {
   // A commit needs a block for its tail, and its whole cells need none.
   const uint64_t min_blocks = std::min({block_count, 4 * kCellBlocks, geometry_.log.block_count / 4}) + 1;
-  const bool is_ready = !geometry_.has_log_device() || block_count == 0 || allocator_.count_log_blocks() >= min_blocks ||
+  const bool is_ready = !geometry_.has_log_device() || block_count == 0 ||
+                        allocator_.count_log_blocks() >= min_blocks ||
                         (cache_.get_home_count() == 0 && !reclaimer_.has_deferred_frees());
   if (!is_ready) request_blocks();
   return is_ready;

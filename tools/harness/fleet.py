@@ -297,6 +297,15 @@ class Fleet:
     def get_device_path(self, name: str) -> Path:
         return self.get_data_directory(name) / "device"
 
+    def add_log_device(self, name: str, size_bytes: int) -> Path:
+        """Create the file unless it exists, with at least 1 MiB. It is copied and destroyed with the disk."""
+        path = self.get_data_directory(name) / "log-device"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with path.open("ab") as file:
+            file.truncate(max(size_bytes, 2**20))
+        self.nodes[name].flags["log_device"] = path
+        return path
+
     def copy_disk(self, name: str) -> Path:
         """Return a new copy of the data directory, for restore_disk or as the flag data_dir of a server."""
         (self.directory / "data").mkdir(exist_ok=True)

@@ -102,6 +102,8 @@ class Deployment:
             "bandwidth": f"{generation.bandwidth_mib_s}MiB/s",
             "latency": f"{generation.latency_us}us",
         }
+        if self.scenario.log_devices:
+            self.fleet.add_log_device(node.name, generation.capacity_mib * 2**20 // 100)
         # The partition rules identify the sockets of a server by its group ID.
         node.group_id = server.port if self.scenario.has_action("partition") else None
         self.fleet.spawn_processes(node.name)

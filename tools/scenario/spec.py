@@ -122,6 +122,8 @@ class Scenario:
     untimed_p99_factor: int = 1
     # None is the default of the product.
     write_cost: float | None = 1
+    # Every server has one, of 1% of its size and the same speed.
+    log_devices: bool = False
 
     @property
     def initial_server_count(self) -> int:

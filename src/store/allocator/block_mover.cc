@@ -37,16 +37,15 @@ Task<uint64_t> BlockMover::gather_cell(const CellLayout& layout, std::optional<B
 
 Task<> BlockMover::displace_blocks(const CellLayout& layout, OffsetFilter is_selected) {
   const BlockList blocks = co_await read_blocks(layout, std::move(is_selected));
-    for (std::span remainder(blocks); !remainder.empty();) {
-      const std::optional<BlockRun> run = allocator_.allocate_stray_run(remainder.size());
-      if (!run) break;
-      write_back_.move_blocks(remainder.first(run->block_count), run->address);
-      remainder = remainder.subspan(run->block_count);
-    }
+  for (std::span remainder(blocks); !remainder.empty();) {
+    const std::optional<BlockRun> run = allocator_.allocate_stray_run(remainder.size());
+    if (!run) break;
+    write_back_.move_blocks(remainder.first(run->block_count), run->address);
+    remainder = remainder.subspan(run->block_count);
+  }
 }
 
-Task<BlockMover::BlockList> BlockMover::read_blocks(const CellLayout& layout,
-                                                        OffsetFilter is_selected) {
+Task<BlockMover::BlockList> BlockMover::read_blocks(const CellLayout& layout, OffsetFilter is_selected) {
   while (!write_back_.can_move_blocks()) co_await sleep_for(scheduler_, kPollInterval);
   const auto is_read = [&](uint64_t offset) { return layout.addresses[offset] != kNoAddress && is_selected(offset); };
   BlockList blocks;

@@ -123,8 +123,8 @@ Task<> Defragmenter::evacuate_zone(BlockRun zone) {
   const auto is_in_zone = [&](BlockAddress address) { return zone.contains({address, 1}); };
   const auto needs_move = [&](const CellLayout& layout) {
     // Otherwise a pass would undo its own work. A sparse cell may be what a snapshot keeps of a cell that has moved.
-    const bool is_settled =
-        layout.is_contiguous() && (layout.is_dense() || allocator_.find_reservation({layout.object_id, layout.blocks.begin}));
+    const bool is_settled = layout.is_contiguous() &&
+                            (layout.is_dense() || allocator_.find_reservation({layout.object_id, layout.blocks.begin}));
     return !is_settled && std::ranges::any_of(layout.addresses, is_in_zone);
   };
   IndexCursor cursor;

@@ -11,7 +11,7 @@ namespace fedpool::store {
 // was half empty, from the log at a crash, and from older format versions.
 //
 // A pass visits the cells of all objects. If a cell lacks a home, the pass moves it to a free one. It makes free cells
-// by evacuating zones of the device into the holes elsewhere. 
+// by evacuating zones of the device into the holes elsewhere.
 //
 // It runs only where the result lasts: while overwrites use the log, or while there are none.
 class Defragmenter {

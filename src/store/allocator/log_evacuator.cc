@@ -82,7 +82,8 @@ Task<> LogEvacuator::run_moves() {
     const auto is_orphan = [&](uint64_t offset) { return log_.contains({layout.addresses[offset], 1}); };
     if (std::ranges::none_of(std::views::iota(uint64_t{0}, kCellBlocks), is_orphan)) continue;
     FEDPOOL_COVER("store.log_orphan_moved");
-    if (layout.base < log_.address && mover_.is_home_vacant(layout) && co_await mover_.gather_cell(layout, layout.base) > 0) {
+    if (layout.base < log_.address && mover_.is_home_vacant(layout) &&
+        co_await mover_.gather_cell(layout, layout.base) > 0) {
       add_range(cell);
     } else {
       co_await mover_.displace_blocks(layout, is_orphan);

@@ -100,6 +100,7 @@ struct Geometry {
 };
 
 // `device_bytes` must be in [kMinDeviceBytes, kMaxDeviceBytes].
-Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version = kFormatVersion, uint64_t log_block_count = 0);
+Geometry compute_geometry(uint64_t device_bytes, uint32_t format_version = kFormatVersion,
+                          uint64_t log_block_count = 0);
 
 }  // namespace fedpool::store

@@ -97,7 +97,8 @@ Task<Status> check_log_device(Device* log_device, const Superblock& superblock) 
 
 Task<Status> write_labels(Device& data_device, Device* log_device, Superblock& superblock, JournalKey previous_key) {
   if (log_device == nullptr) co_return co_await write_superblock(data_device, superblock);
-  LogLabel label{.server_id = superblock.server_id, .journal_key = superblock.journal_key, .previous_key = previous_key};
+  LogLabel label{
+      .server_id = superblock.server_id, .journal_key = superblock.journal_key, .previous_key = previous_key};
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_log_label(*log_device, label));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(data_device, superblock));
   label.previous_key = label.journal_key;

@@ -80,8 +80,8 @@ Task<Result<ExtentPage>> PageLoader::read_page(IndexPage& page) {
   Result<Buffer> blocks = co_await read_joined_runs(scheduler_, device, location.runs);
   FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
   if (!are_page_blocks_intact(*blocks, location)) FEDPOOL_CO_RETURN_IF_ERROR(co_await repair_page(page, *blocks));
-  std::optional<ExtentPage> contents =
-      ExtentPage::decode(ByteSpan(*blocks).subspan(location.shared_offset, location.get_page_bytes()), geometry_.get_block_region());
+  std::optional<ExtentPage> contents = ExtentPage::decode(
+      ByteSpan(*blocks).subspan(location.shared_offset, location.get_page_bytes()), geometry_.get_block_region());
   if (!contents) co_return report_lost_page(location);
   co_return *std::move(contents);
 }

@@ -76,9 +76,10 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
     defragmenter_.emplace(scheduler, state.index, allocator_, reader_, loader_, write_back_, options_);
   }
   if (geometry.has_log_device()) {
-    evacuator_.emplace(scheduler, geometry, state.index, loader_,
-                       BlockMover(scheduler, allocator_, reader_, write_back_, options_.pacing, BackgroundPriority::kRequired),
-                       get_cache(), options_.pacing);
+    evacuator_.emplace(
+        scheduler, geometry, state.index, loader_,
+        BlockMover(scheduler, allocator_, reader_, write_back_, options_.pacing, BackgroundPriority::kRequired),
+        get_cache(), options_.pacing);
     write_back_.get_cache().handle_orphan = std::bind_front(&LogEvacuator::add_range, &*evacuator_);
   }
   if (!state.index.get_garbage().empty()) commit_timer_.post();
@@ -347,7 +348,8 @@ void CommitPipeline::add_releases(Commit& commit) {
 
 void CommitPipeline::write_commit(Commit& commit) {
   const BlockAddress inline_tail = planner_.place_commit(commit.changes, commit.growth.data_blocks);
-  if (defragmenter_ && commit.growth.data_blocks > 0) defragmenter_->handle_commit(planner_.take_stray_count() + write_back_.take_displaced_count());
+  if (defragmenter_ && commit.growth.data_blocks > 0)
+    defragmenter_->handle_commit(planner_.take_stray_count() + write_back_.take_displaced_count());
   add_relocations(commit);
   add_releases(commit);
   commit.layout = encode_commit(commit.changes, inline_tail, journal_, allocator_, writes_);

@@ -22,7 +22,8 @@ SimulatedServer::SimulatedServer(Simulation& simulation, server::ServerOptions o
   if (hardware.log_device_bytes == 0) return;
   options_.log_device = &log_device_.emplace(process_, device_.get_options());
   log_device_->get_options().size_bytes = hardware.log_device_bytes;
-  if (hardware.emulates_device) options_.log_device = &emulated_log_device_.emplace(process_, *log_device_, hardware.profile);
+  if (hardware.emulates_device)
+    options_.log_device = &emulated_log_device_.emplace(process_, *log_device_, hardware.profile);
 }
 
 void SimulatedServer::start() {

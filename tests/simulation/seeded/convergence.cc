@@ -201,7 +201,7 @@ void log_cluster_state(RunContext& context) {
 Status check_recovery(RunContext& context) {
   for (SimulatedServer* server : context.list_servers()) {
     if (!server->is_serving() || server->get_device().get_options().fails_reads ||
- (server->get_log_device() != nullptr && server->get_log_device()->get_options().fails_reads)) {
+        (server->get_log_device() != nullptr && server->get_log_device()->get_options().fails_reads)) {
       return make_error("failed server: {}", server->get_name());
     }
   }

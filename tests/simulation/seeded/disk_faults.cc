@@ -271,7 +271,8 @@ bool DiskSnapshot::try_restore(double host_probability) {
   context_.has_latent_corruption = is_corrupt_;
   if (may_be_unformatted_) context_.erased_server_names.insert(server_.get_name());
   server_.crash(!restores_host && context_.random.draw_bool(0.3) ? CrashKind::kKill : CrashKind::kPowerLoss);
-  if (server_.get_log_device() != nullptr && context_.random.draw_bool(0.5) && try_record_corruption(context_, server_)) {
+  if (server_.get_log_device() != nullptr && context_.random.draw_bool(0.5) &&
+      try_record_corruption(context_, server_)) {
     // Only one of the two devices is stale, so the blocks that are in the log or have left it may be corrupt.
     FEDPOOL_COVER("disk.one_device_stale");
     const auto present_device = context_.random.draw_bool(0.5) ? &HostImage::disk : &HostImage::log_device;

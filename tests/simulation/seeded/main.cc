@@ -125,7 +125,7 @@ int main(int argument_count, char** arguments) {
                                                                {"failed_writes", kFailedWrites},
                                                                {"full_disks", kFullDisks},
                                                                {"log_devices", kLogDevices},
-{"old_disks", kOldDisks},
+                                                               {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};
   app.add_option("--focus", options.focus, "Draw only scenarios of one rare kind")

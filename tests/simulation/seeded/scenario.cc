@@ -252,8 +252,9 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
     case Focus::kLogDevices:
       scenario.has_log_devices = true;
       if (random.draw_bool(0.5)) break;
-      scenario.focused_faults = {"empty_disk",    "old_disk",     "corruption",   "unreadable_blocks", "failed_reads",
-                                 "failed_writes", "failed_syncs", "stalled_disk", "full_disk",         "fragmented_disk"};
+      scenario.focused_faults = {"empty_disk",   "old_disk",       "corruption",   "unreadable_blocks",
+                                 "failed_reads", "failed_writes",  "failed_syncs", "stalled_disk",
+                                 "full_disk",    "fragmented_disk"};
       break;
     case Focus::kLargeFleet:
       scenario.is_large_fleet = true;
@@ -352,19 +353,18 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   scenario.trusts_host_records = random.draw_bool(0.3);
   if (seed % 2 == 1) scenario.cluster.write_cost.reset();
   apply_focus(scenario, focus, random);
-  scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
-                                       bytes_per_second = scenario.device_bytes_per_second,
-has_log_devices = scenario.has_log_devices,
-                                       trusts_host_record = scenario.trusts_host_records](
-                                          size_t, server::ServerOptions& options, ServerHardware& hardware) mutable {
-    options.trusts_host_record = trusts_host_record;
-    hardware = draw_hardware(random);
-    hardware.device_bytes = std::max(hardware.device_bytes, min_device_bytes);
-    if (has_log_devices) hardware.log_device_bytes = store::kMinLogDeviceBytes;
-    if (bytes_per_second == 0) return;
-    hardware.profile.bandwidth_bytes_per_second = bytes_per_second;
-    hardware.emulates_device = true;
-  };
+  scenario.cluster.configure_server =
+      [random, min_device_bytes = scenario.min_device_bytes, bytes_per_second = scenario.device_bytes_per_second,
+       has_log_devices = scenario.has_log_devices, trusts_host_record = scenario.trusts_host_records](
+          size_t, server::ServerOptions& options, ServerHardware& hardware) mutable {
+        options.trusts_host_record = trusts_host_record;
+        hardware = draw_hardware(random);
+        hardware.device_bytes = std::max(hardware.device_bytes, min_device_bytes);
+        if (has_log_devices) hardware.log_device_bytes = store::kMinLogDeviceBytes;
+        if (bytes_per_second == 0) return;
+        hardware.profile.bandwidth_bytes_per_second = bytes_per_second;
+        hardware.emulates_device = true;
+      };
   return scenario;
 }
 

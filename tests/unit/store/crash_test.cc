@@ -285,7 +285,9 @@ class CrashTester : StoreHarness {
   void crash_and_recover() {
     crash(draw_crash_kind());
     while (draw_bool(0.4)) {
-      tasks.spawn([&]() -> Task<> { EXPECT_OK((co_await open_store(process, device, {.log_device = get_log_device()})).status()); });
+      tasks.spawn([&]() -> Task<> {
+        EXPECT_OK((co_await open_store(process, device, {.log_device = get_log_device()})).status());
+      });
       const uint64_t write_count = device.get_counters().write_count + random_.draw_below(3);
       ASSERT_TRUE(simulation.wait_until(
           [&] { return tasks.is_empty() || device.get_counters().write_count > write_count; }, 10s));

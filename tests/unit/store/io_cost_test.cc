@@ -171,7 +171,8 @@ TEST_P(SnapshotCostTest, BoundsHoldAgainOnceTheCellsAreGathered) {
   EXPECT_LE(harness.measure_reads(kCellBlocks), bound_read_units(to_byte_count(kCellBlocks)));
 }
 
-INSTANTIATE_TEST_SUITE_P(FillsAndSizes, SnapshotCostTest, testing::Combine(testing::Values(60, 77), testing::Values(1, 4)));
+INSTANTIATE_TEST_SUITE_P(FillsAndSizes, SnapshotCostTest,
+                         testing::Combine(testing::Values(60, 77), testing::Values(1, 4)));
 
 class LogDeviceCostTest : public StoreCostTest {};
 
@@ -189,7 +190,8 @@ TEST_P(LogDeviceCostTest, DataDevicePaysOnlyTheWriteBacks) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FillsAndAges, LogDeviceCostTest,
-                         testing::Combine(testing::Values(30, 87, 95), testing::Values(History::kFresh, History::kAged)));
+                         testing::Combine(testing::Values(30, 87, 95),
+                                          testing::Values(History::kFresh, History::kAged)));
 
 TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
   const auto measure_saturated_writes = [](uint64_t fill_percent, bool is_oversold) {

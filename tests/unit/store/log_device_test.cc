@@ -88,7 +88,8 @@ TEST_F(LogDeviceTest, RefusesAMissingEmptyForeignOrShortenedOne) {
   crash();
   const DiskImage own_image = log_device->get_image();
 
-  EXPECT_THAT(simulation.run_task(open_store(process, device, {})).status(), has_error(kRefused, "needs its --log-device"));
+  EXPECT_THAT(simulation.run_task(open_store(process, device, {})).status(),
+              has_error(kRefused, "needs its --log-device"));
   log_device->restore_image({});
   EXPECT_THAT(open_refused(), has_error(kRefused, "has no label"));
   log_device->restore_image(other.log_device->get_image());

@@ -125,6 +125,7 @@ int main(int argument_count, char** arguments) {
                                                                {"failed_writes", kFailedWrites},
                                                                {"full_disks", kFullDisks},
                                                                {"log_devices", kLogDevices},
+                                                               {"snapshots", kSnapshots},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};

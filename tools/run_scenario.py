@@ -5,6 +5,7 @@ Exits 0 only if every safety gate and every expectation of the scenario holds. S
 """
 
 import argparse
+import dataclasses
 import json
 import os
 import resource
@@ -53,6 +54,7 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
         default=os.environ.get("FEDPOOL_LINK_RATE"),
         help="the --link-rate of the servers and gateways of this host (default: FEDPOOL_LINK_RATE)",
     )
+    parser.add_argument("--log-devices", action="store_true", help="as the key log_devices of a scenario")
     group = parser.add_argument_group(
         "multi-host runs", "Start one runner per host, all with the same --base-port and secret."
     )
@@ -72,6 +74,8 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
     arguments = parser.parse_args()
     try:
         scenario = load_scenario(arguments.scenario)
+        if arguments.log_devices:
+            scenario = dataclasses.replace(scenario, log_devices=True)
         if arguments.untimed:
             scenario = make_untimed(scenario)
         for event in scenario.events:

@@ -12,7 +12,7 @@ namespace fedpool::store {
 // These wait for a permit until the log is almost full.
 //
 // A write-back is a second device write. A half-empty device has enough holes for strays at a lower cost, so its
-// overwrites do not use the log.
+// overwrites do not use the log, unless that has a device of its own.
 class WriteBackController {
  public:
   // `handle_result` runs after each write-back, with the status of its device write, and when a move is ready.
@@ -20,6 +20,7 @@ class WriteBackController {
                       BlockAllocator& allocator, BlockReclaimer& reclaimer, const StoreOptions& options,
                       std::function<void(const Status&)> handle_result);
 
+  [[nodiscard]] bool is_half_empty() const;
   // Whether overwrites, and whether first writes, keep their cells contiguous.
   [[nodiscard]] bool does_log_overwrites() const;
   [[nodiscard]] bool does_place_new_data() const;
@@ -29,11 +30,15 @@ class WriteBackController {
   void handle_write(const Change& change, std::vector<BlockRun>& freed_runs);
   // Makes the next start_write_backs() empty the log without permits, because a commit waits for free blocks.
   void request_blocks() { is_short_of_blocks_ = true; }
+  // Returns false if a commit of `block_count` blocks should wait until write-backs have freed some of the log device.
+  bool prepare_log_blocks(uint64_t block_count);
   void start_write_backs();
 
   // Moves `blocks` to the allocated blocks from `address` on; see WriteBackCache::move_block.
   void move_blocks(std::span<const WriteBackCache::Block> blocks, BlockAddress address);
   [[nodiscard]] bool can_move_blocks() const;
+  // Returns the number of blocks that have got a home outside their cell since the last call.
+  uint64_t take_displaced_count() { return std::exchange(displaced_count_, 0); }
 
   [[nodiscard]] const WriteBackCache& get_cache() const { return cache_; }
   WriteBackCache& get_cache() { return cache_; }
@@ -68,6 +73,7 @@ class WriteBackController {
   // Write-backs in flight with and without a permit.
   size_t paced_count_ = 0;
   size_t urgent_count_ = 0;
+  uint64_t displaced_count_ = 0;
   bool is_short_of_blocks_ = false;
   bool is_awaiting_permit_ = false;
   bool has_recent_write_ = false;

@@ -57,9 +57,10 @@ def measure_binary(binary: Path, request_rate: float, duration_s: float) -> dict
         initial_counters = read_counters(cluster)
         time.sleep(duration_s)
         counters = read_counters(cluster) - initial_counters
-        for step in (LoadProcess.wait_for_workload, LoadProcess.start_verification):
-            for load in loads:
-                step(load)
+        for load in loads:
+            load.wait_for_workload()
+        for load in loads:
+            load.start_verification()
         results = [load.read_result() for load in loads]
     if not all(result.is_correct for result in results):
         raise RuntimeError(f"a request failed or returned wrong data: binary={binary}")

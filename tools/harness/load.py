@@ -31,6 +31,8 @@ class Workload:
     max_in_flight_count: int = 1024
     is_sparse: bool = False
     first_sparse_block: int = 0
+    is_scattered: bool = False
+    read_back_timeout_s: float = 0
 
 
 @dataclass(frozen=True)
@@ -46,6 +48,9 @@ class LoadResult:
     completed_io_units: float
     last_acknowledged_write_start_s: float
     windows: list[dict[str, int]]
+    # For each window, pairs of a bucket and its request count. merge_results omits them.
+    latency_histograms: Sequence[Sequence[tuple[int, int]]] = ()
+    first_read_s: float = 0
 
     @property
     def error_count(self) -> int:
@@ -93,6 +98,10 @@ class LoadProcess:
             bufsize=1,
         )
 
+    @property
+    def process_id(self) -> int:
+        return self._process.pid
+
     def wait_for_prefill(self) -> None:
         self._read_line("prefill")
 
@@ -103,8 +112,9 @@ class LoadProcess:
         """Optional: end the workload before its duration_s."""
         self._process.send_signal(signal.SIGUSR1)
 
-    def wait_for_workload(self) -> None:
-        self._read_line("workload")
+    def wait_for_workload(self) -> LoadResult:
+        """Return the result so far, in which is_readable is False."""
+        return LoadResult(**json.loads(self._read_line("workload")))
 
     def start_verification(self) -> None:
         print(file=self._process.stdin)

@@ -13,6 +13,7 @@ namespace fedpool::nbd_load {
 namespace {
 
 constexpr uint64_t kBlocksPerMiB = 256;
+constexpr uint64_t kChunkBlocks = 16;
 constexpr uint64_t kScanQueueDepth = 8;
 constexpr uint64_t kMaxInFlight = 1024;
 constexpr double kWindowSeconds = 10;
@@ -74,6 +75,7 @@ LoadGenerator::LoadGenerator(Workload workload)
       block_count_(workload_.working_set_mib * kBlocksPerMiB),
       verifier_(workload_.seed, block_count_, !workload_.is_sparse) {
   statistics_.windows.resize(static_cast<size_t>(std::ceil(workload_.duration_s / kWindowSeconds)));
+  statistics_.latency_histograms.resize(statistics_.windows.size());
 }
 
 bool LoadGenerator::open_connections() {
@@ -84,7 +86,8 @@ bool LoadGenerator::open_connections() {
       return false;
     }
   }
-  if (workload_.is_sparse) block_stride_ = nbd_get_size(connections_.front().get()) / kBlockBytes / block_count_;
+  if (workload_.is_sparse || workload_.is_scattered)
+    block_stride_ = nbd_get_size(connections_.front().get()) / kBlockBytes / block_count_;
   if (workload_.first_sparse_block >= block_stride_) {
     std::cerr << "first_sparse_block=" << workload_.first_sparse_block
               << " must be below block_stride=" << block_stride_ << '\n';
@@ -108,7 +111,9 @@ void LoadGenerator::run_workload(const std::atomic<bool>& is_stopped) {
     do {
       poll_connections(scheduled_time - get_time());
     } while (get_time() < scheduled_time);
-    const auto [first_block, block_count] = ranges.draw_range(random);
+    auto [first_block, block_count] = ranges.draw_range(random);
+    if (workload_.is_scattered)
+      first_block = std::min(first_block, (first_block | (kChunkBlocks - 1)) + 1 - block_count);
     const bool is_write = draw_fraction(random) >= workload_.read_percent / 100;
     Window& window = statistics_.windows[static_cast<size_t>(offset / kWindowSeconds)];
     ++window.request_count;  // A request that is dropped at a limit counts as failed.
@@ -137,6 +142,20 @@ bool LoadGenerator::read_working_set() {
     if (verifier_.get_floor_time(block) != 0) written_blocks.push_back({block, 1});
   }
   return run_unscored_requests(false, written_blocks);
+}
+
+bool LoadGenerator::probe_export() {
+  const uint64_t error_count = statistics_.reads.error_count;
+  const bool is_readable = run_unscored_requests(false, {{0, 1}, {static_cast<uint32_t>(block_count_ - 1), 1}});
+  statistics_.reads.error_count = error_count;
+  return is_readable;
+}
+
+uint64_t LoadGenerator::get_export_block(uint64_t block) const {
+  if (!workload_.is_scattered) return block * block_stride_ + workload_.first_sparse_block;
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  const uint64_t chunk = block / kChunkBlocks;
+  return (chunk * block_stride_ + (chunk * kGoldenRatio >> 16) % block_stride_) * kChunkBlocks + block % kChunkBlocks;
 }
 
 bool LoadGenerator::run_unscored_requests(bool is_write, const std::vector<BlockSpan>& ranges) {
@@ -171,7 +190,7 @@ void LoadGenerator::submit_request(bool is_write, uint64_t first_block, uint64_t
   const nbd_completion_callback callback{handle_completion, request, free_request};
   nbd_handle* connection = connections_[submit_count_++ % connections_.size()].get();
   const uint64_t length = block_count * kBlockBytes;
-  const uint64_t offset = (first_block * block_stride_ + workload_.first_sparse_block) * kBlockBytes;
+  const uint64_t offset = get_export_block(first_block) * kBlockBytes;
   ++statistics.in_flight_count;
   const int64_t cookie = is_write ? nbd_aio_pwrite(connection, request->blocks.data(), length, offset, callback, 0)
                                   : nbd_aio_pread(connection, request->blocks.data(), length, offset, callback, 0);
@@ -201,6 +220,8 @@ void LoadGenerator::complete_request(const Request& request, int error) {
   }
   ++request.window->success_count;
   if (latency <= workload_.p99_ms / 1e3) ++request.window->on_time_count;
+  const auto bucket = static_cast<int>(8 * std::log2(std::max(1.0, latency * 1e6)));
+  ++statistics_.latency_histograms[request.window - statistics_.windows.data()][bucket];
   request.statistics.latencies_s.push_back(static_cast<float>(latency));
   if (now <= start_time_ + workload_.duration_s) {
     statistics_.completed_io_units += std::max(1.0, request.blocks.size() / 4.0);

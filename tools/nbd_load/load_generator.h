@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <map>
 #include <memory>
 #include <string>
 #include <utility>
@@ -41,6 +42,11 @@ struct Workload {
   // are not prefilled. Requires requests of one block.
   bool is_sparse = false;
   uint64_t first_sparse_block = 0;
+  // Divides the working set into chunks of 64 KiB, each at a pseudo-random offset in its own part of the export. No
+  // request crosses a chunk. Requires aging_pass_count = 0.
+  bool is_scattered = false;
+  // How long the last phase retries while the export is unavailable.
+  double read_back_timeout_s = 0;
 };
 
 // The requests that were scheduled in one 10 s interval.
@@ -61,6 +67,8 @@ struct LoadStatistics {
   OperationStatistics reads;
   OperationStatistics writes;
   std::vector<Window> windows;
+  // For each window, the successful requests by floor(8 * log2(latency in microseconds)).
+  std::vector<std::map<int, uint64_t>> latency_histograms;
   double completed_io_units = 0;
   double last_acknowledged_write_start_s = 0;
 };
@@ -75,6 +83,8 @@ class LoadGenerator {
   bool open_connections();
   bool write_working_set();
   bool read_working_set();
+  // Reads one block at the start and one at the end of the working set. Its errors are not counted.
+  bool probe_export();
 
   // Returns after duration_s, or once `is_stopped` is set.
   void run_workload(const std::atomic<bool>& is_stopped);
@@ -88,6 +98,7 @@ class LoadGenerator {
   bool run_unscored_requests(bool is_write, const std::vector<BlockSpan>& ranges);
   // `window` is null for a request that is not scored.
   void submit_request(bool is_write, uint64_t first_block, uint64_t block_count, Window* window, double scheduled_time);
+  [[nodiscard]] uint64_t get_export_block(uint64_t block) const;
   void complete_request(const Request& request, int error);
   void poll_connections(double timeout_s);
   [[nodiscard]] uint64_t count_in_flight() const;

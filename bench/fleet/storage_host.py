@@ -1,0 +1,214 @@
+"""One host's part of a fleet run: its servers, gateways, pools and loads."""
+
+import dataclasses
+import signal
+import subprocess
+import time
+import zlib
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+import fleet_plan
+from fleet_plan import FleetOptions, Pool, Server, Volume
+from host_sampler import HostSampler
+
+from harness.cli import Cli, JsonObject
+from harness.load import LoadProcess, Workload, make_nbd_uri
+from harness.waiting import wait_for_listener, wait_until
+
+GATEWAY_COUNT = 4
+ATTEMPT_COUNT = 3
+PHASE_TIMEOUT_S = 150
+
+Item = TypeVar("Item")
+
+
+def run_concurrently(function: Callable[[Item], None], items: Sequence[Item]) -> None:
+    with ThreadPoolExecutor(max(1, len(items))) as executor:
+        list(executor.map(function, items))
+
+
+class StorageHost:
+    """`record` gains "pools" and "volumes" by name, and "errors". A failed step is recorded, and the run continues."""
+
+    def __init__(
+        self,
+        cli: Cli,
+        options: FleetOptions,
+        host_index: int,
+        address: str,
+        base_port: int,
+        directory: Path,
+        sampler: HostSampler,
+        record: JsonObject,
+    ) -> None:
+        self._cli = cli
+        self._options = options
+        self._address = address
+        self._base_port = base_port
+        self._directory = directory
+        self._sampler = sampler
+        all_servers = fleet_plan.plan_servers(options)
+        self._rack_indices = {server.name: server.rack_index for server in all_servers}
+        self._servers = [server for server in all_servers if server.host_index == host_index]
+        self._pools = [pool for pool in fleet_plan.plan_pools(options) if pool.host_index == host_index]
+        self._volumes = [volume for volume in fleet_plan.plan_volumes(options) if volume.host_index == host_index]
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._loads: dict[Volume, LoadProcess] = {}
+        self._errors: list[JsonObject] = record.setdefault("errors", [])
+        self._pool_records: JsonObject = record.setdefault("pools", {})
+        self._volume_records: JsonObject = record.setdefault("volumes", {})
+
+    def start_servers(self) -> None:
+        log_sizes = {server.name: self._start_server(server) for server in self._servers}
+        for name, size in log_sizes.items():
+            path = self._directory / f"{name}.log"
+            wait_until(lambda: b" serves " in path.read_bytes()[size:], f"the start of {name}", PHASE_TIMEOUT_S)  # noqa: B023
+
+    def start_gateways(self) -> None:
+        for index in range(GATEWAY_COUNT):
+            name = f"gateway-{index}"
+            flags = [f"--name={self._servers[0].name}-{name}", f"--nbd-socket={self._directory / name}.sock"]
+            self._start_process(name, "gateway", *flags, f"--state-dir={self._directory / name}")
+        for index in range(GATEWAY_COUNT):
+            wait_for_listener(self._directory / f"gateway-{index}.sock")
+
+    def create_pools(self) -> None:
+        for pool in self._pools:
+            flags = [f"--capacity={pool.capacity_bytes}B", f"--iops={pool.iops}", f"--p99={pool.p99_ms}ms"]
+            start_time = time.time()
+            is_created = self._try_step(lambda: self._cli.run("pool", "create", pool.name, *flags))  # noqa: B023
+            self._pool_records[pool.name] = {"is_created": is_created, "creation_s": time.time() - start_time}
+
+    def create_volumes(self) -> None:
+        for volume in self._volumes:
+            arguments = ["volume", "create", get_export_name(volume), f"--size={volume.size_bytes}B"]
+            if self._try_step(lambda: self._cli.run(*arguments)):  # noqa: B023
+                self._volume_records[get_export_name(volume)] = {}
+
+    def prefill_volumes(self, duration_s: float) -> None:
+        def prefill_volume(index: int) -> None:
+            volume = self._volumes[index]
+            workload = Workload(
+                uri=make_nbd_uri(self._directory / f"gateway-{index % GATEWAY_COUNT}.sock", get_export_name(volume)),
+                seed=zlib.crc32(get_export_name(volume).encode()),
+                working_set_mib=volume.working_set_mib,
+                duration_s=duration_s,
+                request_rate=volume.request_rate,
+                p99_ms=volume.pool.p99_ms,
+                connection_count=1,
+                is_scattered=True,
+                read_back_timeout_s=PHASE_TIMEOUT_S,
+            )
+
+            def start_load() -> None:
+                load = LoadProcess(self._cli.binary, workload)
+                self._sampler.add_process(load.process_id, "load")
+                load.wait_for_prefill()
+                self._loads[volume] = load
+                self._volume_records[get_export_name(volume)]["prefill_end_time"] = time.time()
+
+            if get_export_name(volume) in self._volume_records:
+                self._try_step(start_load)
+
+        run_concurrently(prefill_volume, range(len(self._volumes)))
+
+    def record_pools(self, label: str, rack_index: int) -> None:
+        """Record each pool's state, its roles in the rack, and its recent events under `label`."""
+
+        def record_pool(pool: Pool) -> None:
+            status = self._cli.get_pool(pool.name)
+            entry = {
+                key: status[key] for key in ("state", "reasons", "manager", "shard_count", "used_bytes", "counters")
+            }
+            for role in ("members", "standbys", "voters"):
+                racks = [self._rack_indices[name] for name in status[role] or []]
+                entry[role] = {"count": len(racks), "count_in_rack": racks.count(rack_index)}
+            events = self._cli.run_json("pool", "events", pool.name)
+            entry["last_events"] = {event["kind"]: [event["time"], event["message"]] for event in events}
+            self._pool_records[pool.name][label] = entry
+
+        for pool in self._pools:
+            if self._pool_records[pool.name]["is_created"]:
+                self._try_step(lambda: record_pool(pool))  # noqa: B023
+
+    def start_workloads(self) -> None:
+        for load in self._loads.values():
+            load.start_workload()
+
+    def signal_rack(self, rack_index: int, signal_number: int) -> None:
+        for server in self._servers:
+            if server.rack_index == rack_index:
+                self._processes[server.name].send_signal(signal_number)
+
+    def wait_for_workloads(self) -> None:
+        for volume, load in self._loads.items():
+            self._volume_records[get_export_name(volume)]["load"] = dataclasses.asdict(load.wait_for_workload())
+
+    def read_back_volumes(self) -> None:
+        def read_back_volume(volume: Volume) -> None:
+            start_time = time.time()
+            self._loads[volume].start_verification()
+            result = self._loads[volume].read_result()
+            self._volume_records[get_export_name(volume)]["read_back"] = {
+                "first_read_time": start_time + result.first_read_s,
+                "end_time": time.time(),
+                "is_readable": result.is_readable,
+                "violation_count": result.violation_count,
+            }
+
+        run_concurrently(read_back_volume, list(self._loads))
+
+    def kill_processes(self) -> None:
+        for name, process in self._processes.items():
+            if process.poll() is not None:
+                self._errors.append({"time": time.time(), "message": f"{name} exited {process.returncode}"})
+            process.send_signal(signal.SIGKILL)
+        for process in self._processes.values():
+            process.wait()
+        self._processes.clear()
+
+    def close_loads(self) -> None:
+        for load in self._loads.values():
+            load.close()
+
+    def _start_server(self, server: Server) -> int:
+        """Return the size of the log before the start."""
+        disk, slowdown = server.generation, self._options.slowdown
+        path = self._directory / f"{server.name}.log"
+        log_size = path.stat().st_size if path.exists() else 0
+        self._start_process(
+            server.name,
+            "server",
+            f"--name={server.name}",
+            f"--rack=rack-{server.rack_index}",
+            f"--listen={self._address}:{self._base_port + server.port_offset}",
+            f"--data-dir={self._directory / 'data' / server.name}",
+            f"--capacity={disk.capacity_bytes // fleet_plan.MIB}MiB",
+            f"--iops={disk.iops // slowdown}",
+            f"--bandwidth={disk.bandwidth_bytes_per_s // slowdown}B/s",
+            f"--latency={disk.latency_us}us",
+            "--emulate-device",
+        )
+        return log_size
+
+    def _start_process(self, name: str, role: str, *flags: str) -> None:
+        self._processes[name] = self._cli.start_process(self._directory / f"{name}.log", role, "run", *flags)
+        self._sampler.add_process(self._processes[name].pid, role)
+
+    def _try_step(self, step: Callable[[], object]) -> bool:
+        for attempt in range(ATTEMPT_COUNT):
+            try:
+                step()
+            except RuntimeError as error:
+                self._errors.append({"time": time.time(), "attempt": attempt, "message": str(error)})
+                time.sleep(1)
+            else:
+                return True
+        return False
+
+
+def get_export_name(volume: Volume) -> str:
+    return f"{volume.pool.name}/{volume.name}"

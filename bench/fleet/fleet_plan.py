@@ -43,6 +43,8 @@ class FleetOptions:
     host_count: int
     servers_per_host: int
     rack_count: int
+    # Limits the failure to the first servers of the rack.
+    failed_server_count: int
     # Divides the IOPS and the bandwidth of disks and pools.
     slowdown: int
     sold_fraction: float
@@ -84,13 +86,21 @@ class Volume:
 
 
 def plan_servers(options: FleetOptions) -> list[Server]:
-    """Every rack has every generation, and is spread over the hosts, so that its failure relieves no host."""
+    """Every rack has every generation. A host is in one rack if host_count is a multiple of rack_count."""
     servers = []
-    for index in range(options.host_count * options.servers_per_host):
-        generation = GENERATIONS[index // options.rack_count % len(GENERATIONS)]
+    server_count = options.host_count * options.servers_per_host
+    for index in range(server_count):
+        generation = GENERATIONS[index % len(GENERATIONS)]
+        rack_index = index * options.rack_count // server_count
         host_index, port_offset = divmod(index, options.servers_per_host)
-        servers.append(Server(f"server-{index}", index % options.rack_count, host_index, port_offset, generation))
+        servers.append(Server(f"server-{index}", rack_index, host_index, port_offset, generation))
     return servers
+
+
+def list_failed_servers(options: FleetOptions) -> list[str]:
+    """The last rack fails, so that the join addresses in the first one stay up."""
+    names = [server.name for server in plan_servers(options) if server.rack_index == options.rack_count - 1]
+    return names[: options.failed_server_count]
 
 
 def distribute_total(weights: list[float], total: float, limit: float) -> list[float]:

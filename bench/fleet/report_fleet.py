@@ -204,7 +204,7 @@ class FleetReport:
         print(f"\nOvercommitted servers: {len(self._operator.get('overcommitted_servers', []))}")
 
     def _is_affected(self, pool_name: str) -> bool:
-        return bool(self._pools[pool_name]["before"]["members"]["count_in_rack"])
+        return bool(self._pools[pool_name]["before"]["members"]["failed_count"])
 
     def _list_loads(self) -> Iterable[tuple[str, JsonObject]]:
         for name, volume in self._volumes.items():
@@ -279,9 +279,7 @@ class FleetReport:
             for name, pool in self._pools.items():
                 if before_key in pool and after_key in pool:
                     before, after = pool[before_key], pool[after_key]
-                    is_touched = any(
-                        pool["before"][role]["count_in_rack"] for role in ("members", "standbys", "voters")
-                    )
+                    is_touched = any(pool["before"][role]["failed_count"] for role in ("members", "standbys", "voters"))
                     total = totals[
                         "affected" if self._is_affected(name) else "standby or voter" if is_touched else "untouched"
                     ]

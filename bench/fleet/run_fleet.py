@@ -28,7 +28,6 @@ from storage_host import PHASE_TIMEOUT_S, StorageHost
 from harness.cli import Cli, JsonObject
 from scenario.hosts import HostGroup
 
-FAILED_RACK_INDEX = 9
 JOIN_ADDRESS_COUNT = 4
 # Relative to --base-port, on which the runners synchronize.
 ECHO_PORT_OFFSET = 1
@@ -62,7 +61,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--record", type=Path, required=True, help="the output file, JSON compressed with xz")
     parser.add_argument("--base-port", type=int, default=7100, help="first port")
     parser.add_argument("--servers-per-host", type=int, default=100, help="one process each")
-    parser.add_argument("--rack-count", type=int, default=45, help=f"above {FAILED_RACK_INDEX}, the rack that fails")
+    parser.add_argument("--rack-count", type=int, default=45, help="of equal size")
+    parser.add_argument("--failed-server-count", type=int, default=400, help="at most one rack")
     parser.add_argument("--slowdown", type=int, default=50, help="divides the IOPS and bandwidth of disks and pools")
     parser.add_argument("--sold-fraction", type=float, default=0.8, help="of capacity, and of IOPS at the default cost")
     parser.add_argument("--hot-pool-iops", type=int, default=1250, help="the pools nearest to it run at 100%%")
@@ -150,13 +150,13 @@ class FleetRun:
                     "create_volumes": run_in_order(host.create_volumes, host.start_gateways),
                     "prefill": lambda: host.prefill_volumes(arguments.duration_s),
                     "inspect_before": run_in_order(
-                        lambda: host.record_pools("before", FAILED_RACK_INDEX), lambda: time.sleep(SETTLE_DELAY_S)
+                        lambda: host.record_pools("before"), lambda: time.sleep(SETTLE_DELAY_S)
                     ),
                     "load": lambda: self._run_load(host),
-                    "inspect_after": lambda: host.record_pools("after", FAILED_RACK_INDEX),
+                    "inspect_after": lambda: host.record_pools("after"),
                     "kill": host.kill_processes,
                     "cold_start": run_in_order(host.start_servers, host.start_gateways, host.read_back_volumes),
-                    "inspect_final": lambda: host.record_pools("final", FAILED_RACK_INDEX),
+                    "inspect_final": lambda: host.record_pools("final"),
                 }
             )
         finally:
@@ -182,7 +182,7 @@ class FleetRun:
                 (failure_time + arguments.failure_s, signal.SIGCONT),
             ):
                 time.sleep(max(0, signal_time - time.time()))
-                host.signal_rack(FAILED_RACK_INDEX, signal_number)
+                host.signal_failed_servers(signal_number)
             host.wait_for_workloads()
             self._record["echo_histograms"] = json.loads(probe.communicate()[0] or "[]")
 

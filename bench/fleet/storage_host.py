@@ -51,7 +51,7 @@ class StorageHost:
         self._directory = directory
         self._sampler = sampler
         all_servers = fleet_plan.plan_servers(options)
-        self._rack_indices = {server.name: server.rack_index for server in all_servers}
+        self._failed_names = set(fleet_plan.list_failed_servers(options))
         self._servers = [server for server in all_servers if server.host_index == host_index]
         self._pools = [pool for pool in fleet_plan.plan_pools(options) if pool.host_index == host_index]
         self._volumes = [volume for volume in fleet_plan.plan_volumes(options) if volume.host_index == host_index]
@@ -115,8 +115,8 @@ class StorageHost:
 
         run_concurrently(prefill_volume, range(len(self._volumes)))
 
-    def record_pools(self, label: str, rack_index: int) -> None:
-        """Record each pool's state, its roles in the rack, and its recent events under `label`."""
+    def record_pools(self, label: str) -> None:
+        """Record each pool's state, its roles on the failed servers, and its recent events under `label`."""
 
         def record_pool(pool: Pool) -> None:
             status = self._cli.get_pool(pool.name)
@@ -124,8 +124,8 @@ class StorageHost:
                 key: status[key] for key in ("state", "reasons", "manager", "shard_count", "used_bytes", "counters")
             }
             for role in ("members", "standbys", "voters"):
-                racks = [self._rack_indices[name] for name in status[role] or []]
-                entry[role] = {"count": len(racks), "count_in_rack": racks.count(rack_index)}
+                names = set(status[role] or [])
+                entry[role] = {"count": len(names), "failed_count": len(names & self._failed_names)}
             events = self._cli.run_json("pool", "events", pool.name)
             entry["last_events"] = {event["kind"]: [event["time"], event["message"]] for event in events}
             self._pool_records[pool.name][label] = entry
@@ -138,10 +138,9 @@ class StorageHost:
         for load in self._loads.values():
             load.start_workload()
 
-    def signal_rack(self, rack_index: int, signal_number: int) -> None:
-        for server in self._servers:
-            if server.rack_index == rack_index:
-                self._processes[server.name].send_signal(signal_number)
+    def signal_failed_servers(self, signal_number: int) -> None:
+        for name in self._failed_names & self._processes.keys():
+            self._processes[name].send_signal(signal_number)
 
     def wait_for_workloads(self) -> None:
         for volume, load in self._loads.items():

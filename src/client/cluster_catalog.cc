@@ -31,6 +31,7 @@ class ClusterCatalog final : public VolumeCatalog {
         directory_(directory),
         request_timeout_(options.request_timeout),
         requires_volume_id_(options.requires_volume_id) {
+    gateway_.stages = std::move(options.stages);
     gateway_.locate_server = std::bind_front(&ClusterCatalog::locate_server, this);
     tasks_.spawn(evict_unused_sessions());
   }
@@ -152,9 +153,10 @@ class ClusterCatalog final : public VolumeCatalog {
       known->second->grow_map(*std::move(map));
       co_return known->second;
     }
-    co_return volumes_[{name.pool_name, name.volume_name}] =
-        std::make_shared<StripedVolume>(lookup->pool, VolumeId{lookup->volume->volume_id()}, *std::move(map),
-                                        lookup->layout_revision, request_timeout_);
+    const auto volume = std::make_shared<StripedVolume>(lookup->pool, VolumeId{lookup->volume->volume_id()},
+                                                        *std::move(map), lookup->layout_revision, request_timeout_);
+    volume->get_traffic().apply_layout(*lookup->volume);
+    co_return volumes_[{name.pool_name, name.volume_name}] = volume;
   }
 
   // Whether a later volume of the same name is known. An answer without a manager can be older than an earlier one.

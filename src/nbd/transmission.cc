@@ -70,8 +70,8 @@ Transmission::Transmission(Scheduler& scheduler, Channel& channel, const Attachm
   poll_timer_.start_after(kIdlePollInterval);
 }
 
-Task<> Transmission::serve_requests(std::function<Task<>()> prepare_first_read) {
-  co_await read_requests(std::move(prepare_first_read));
+Task<> Transmission::serve_requests(std::function<bool()> try_begin_reads) {
+  co_await read_requests(std::move(try_begin_reads));
   if (state_ == State::kFinishing) co_await finish_requests();
   requests_.cancel_all();
 }
@@ -210,7 +210,8 @@ Task<> Transmission::wait_for_admission(const Request& request, uint64_t byte_co
 }
 
 template <typename Function>
-Task<> Transmission::run_request(Request request, uint64_t byte_count, Function execute) {
+Task<> Transmission::run_request(Request request, uint64_t byte_count, Function execute,
+                                 std::shared_ptr<const SplitRequest> whole) {
   const TimePoint now = scheduler_.get_time();
   if (serial_detector_.record_request(now, request_count_ > 0)) {
     scheduler_.poll_until(now + options_.serial_poll_duration);
@@ -227,13 +228,14 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
   progress_time_ = scheduler_.get_time();
   if (&running_requests_.front() == &running) head_change_time_ = progress_time_;
   running.unlink();
-  if (has_disconnect_request_) extend_grace_periods(progress_time_);
+  const bool is_answered = state_ != State::kAborted && (whole == nullptr || whole->unfinished_bytes == 0);
+  if (has_disconnect_request_ && is_answered) extend_grace_periods(progress_time_);
   add_request_bytes(request, -static_cast<int64_t>(byte_count));
   if (is_waiting_for_completion_) channel_.get_progress_condition().notify_all();
 }
 
 // Requests that are already buffered are started without a suspension or a nested coroutine.
-Task<> Transmission::read_requests(std::function<Task<>()> prepare_first_read) {
+Task<> Transmission::read_requests(std::function<bool()> try_begin_reads) {
   ByteQueue& input = channel_.get_input();
   while (state_ == State::kReading) {
     is_awaiting_header_ = true;
@@ -247,8 +249,13 @@ Task<> Transmission::read_requests(std::function<Task<>()> prepare_first_read) {
       has_disconnect_request_ = true;
       co_return set_state(State::kFinishing);
     }
-    if (prepare_first_read && (request.command == kCommandRead || request.command == kCommandBlockStatus)) {
-      co_await std::exchange(prepare_first_read, nullptr)();
+    if (try_begin_reads && (request.command == kCommandRead || request.command == kCommandBlockStatus)) {
+      // The earlier connections may wait for a write of this one, and that write in wait_for_final_input().
+      while (state_ == State::kReading && !try_begin_reads()) {
+        co_await sleep_for(scheduler_, kOrphanPollInterval);
+        if (check_peer_closed()) co_await inspect_final_input(request, 0);
+      }
+      try_begin_reads = nullptr;
     }
     const ErrorCode error = executor_.validate_request(request);
     if (error == kSuccess && request.command == kCommandBlockStatus &&
@@ -304,10 +311,10 @@ Task<bool> Transmission::split_request(Request request) {
     std::optional<Buffer> payload = co_await channel_.read_bytes(has_payload ? length : 0);
     if (payload && check_peer_closed()) co_await inspect_final_input(request, has_payload ? end - offset - length : 0);
     if (!payload || state_ != State::kReading) co_return false;
-    requests_.spawn(
-        run_request(request, length, [this, whole, offset, length, data = *std::move(payload)](const Request&) {
-          return executor_.execute_part(*whole, offset, length, data);
-        }));
+    auto execute = [this, &whole = *whole, offset, length, data = *std::move(payload)](const Request&) {
+      return executor_.execute_part(whole, offset, length, data);
+    };
+    requests_.spawn(run_request(request, length, std::move(execute), whole));
     offset += length;
   }
   co_return true;

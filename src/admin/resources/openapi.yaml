@@ -386,6 +386,22 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/GatewayRevocation"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/gateway/stages:
+    get:
+      operationId: getGatewayStages
+      summary: Get the time that the requests of this gateway have spent in each stage since its start. Asks no server.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/PoolStages"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics/gateway:
+    get:
+      operationId: getGatewayMetrics
+      summary: Get the metrics of this gateway. Asks no server.
+      responses:
+        "200": {$ref: "#/components/responses/Metrics"}
+        default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
       operationId: getClusterMetrics
@@ -501,6 +517,35 @@ components:
               nullable: true
               description: Null while no manager knows them.
               items: {$ref: "#/components/schemas/Attachment"}
+    StageTotals:
+      type: object
+      required: [request_count, stage_seconds]
+      properties:
+        request_count: {type: integer, format: int64}
+        stage_seconds:
+          type: object
+          description: The sum of the latencies, divided among the stages.
+          required: [gateway, budget, failover, link, server_queue, store, device]
+          additionalProperties: {type: number}
+    StageHistogram:
+      allOf:
+        - {$ref: "#/components/schemas/StageTotals"}
+        - required: [buckets]
+          properties:
+            buckets:
+              type: array
+              description: The same by latency, in powers of two. Empty buckets are omitted.
+              items:
+                allOf:
+                  - {$ref: "#/components/schemas/StageTotals"}
+                  - {required: [below_ms], properties: {below_ms: {type: number, nullable: true}}}
+    PoolStages:
+      type: object
+      required: [pool, read, write]
+      properties:
+        pool: {type: string}
+        read: {$ref: "#/components/schemas/StageHistogram"}
+        write: {$ref: "#/components/schemas/StageHistogram"}
     SloMiss:
       type: object
       required: [start, end, windows_missed, causes]

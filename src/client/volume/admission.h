@@ -9,25 +9,13 @@
 namespace fedpool::client {
 
 // One read, write or zeroing of a volume, from its arrival to its result.
-struct VolumeRequest : PoolSession::PendingRequest {
-  VolumeRequest(PoolSession& pool, ShardSessions& sessions, const RequestOrigin* writer, Duration timeout,
-                uint64_t payload_bytes, bool is_large)
-      : PendingRequest(pool, writer),
-        sessions(sessions),
-        timeout(timeout),
-        payload_bytes(payload_bytes),
-        is_large(is_large) {}
-
-  // Reports the request to the pool's manager.
-  void record_result(const Status& status) {
-    unlink();
-    pool.record_request(*this, status);
-  }
-
+struct VolumeRequest {
+  PoolSession& pool;
   ShardSessions& sessions;
-  Duration timeout;  // Of each piece, from its admission.
-  uint64_t payload_bytes;
-  bool is_large;  // Its pieces pass the BulkWindow.
+  const RequestOrigin* origin;  // Null for a read.
+  Duration timeout;             // Of each piece, from its admission.
+  bool is_large;                // Its pieces pass the BulkWindow.
+  traffic::PendingRequest pending;
 };
 
 // Takes one piece of a request through the queues of its pool, and holds its share of them until it is destroyed:
@@ -35,6 +23,8 @@ struct VolumeRequest : PoolSession::PendingRequest {
 class Admission {
  public:
   Admission(VolumeRequest& request, uint32_t shard_index, double io_units);
+  // The piece that ends last is the critical path of the request.
+  ~Admission() { request_.pending.path = trace_.get_path(); }
 
   // Passes the stages that need no wait. Returns the next wait, or nullopt once the piece is admitted or has failed.
   std::optional<Task<>> advance_stage();
@@ -65,8 +55,9 @@ class Admission {
   Duration timeout_;               // What remains of the request's timeout.
   ShardSession* session_ = nullptr;
   Status status_;
+  traffic::RequestTrace trace_{pool_.get_runtime()};
   RequestOptions options_;
-  std::optional<PoolBudget::Ticket> ticket_;
+  std::optional<traffic::VolumeBudget::Ticket> ticket_;
   std::unique_ptr<BulkWindow::Permit> permit_;
 };
 

@@ -18,7 +18,7 @@ void SimulatedGateway::start() {
           .value();
   join_addresses_ = next_join_addresses_;
   directory_.emplace(process_, *endpoint_, join_addresses_);
-  catalog_ = client::make_volume_catalog(process_, *endpoint_, *directory_);
+  catalog_ = client::make_volume_catalog(process_, *endpoint_, *directory_, {.stages = stages_});
   if (nbd_options_) start_front_ends(*nbd_options_);
   if (start_callback_) start_callback_();
 }

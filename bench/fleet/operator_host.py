@@ -13,6 +13,13 @@ from harness.waiting import wait_until
 POLL_INTERVAL_S = 5
 
 
+def get_http(cli: Cli, address: str, path: str) -> bytes:
+    token = cli.run("secret", "token", "--read-only").strip()
+    request = urllib.request.Request(f"http://{address}{path}", headers={"Authorization": f"Bearer {token}"})
+    with urllib.request.urlopen(request, timeout=60) as response:
+        return bytes(response.read())
+
+
 class Operator:
     """`record` gains "commands", the duration of each status command, and "pool_polls"."""
 
@@ -75,14 +82,9 @@ class Operator:
             self._commands[-1]["status"] = {key: status[key] for key in keys}
 
     def _scrape_metrics(self) -> None:
-        token = self._cli.run("secret", "token", "--read-only").strip()
-        request = urllib.request.Request(
-            f"http://{self._http_address}/metrics", headers={"Authorization": f"Bearer {token}"}
-        )
         entry: JsonObject = {"command": "/metrics", "time": time.time()}
         try:
-            with urllib.request.urlopen(request, timeout=60) as response:
-                entry["size_bytes"] = len(response.read())
+            entry["size_bytes"] = len(get_http(self._cli, self._http_address, "/metrics"))
         except OSError as error:
             entry["error"] = repr(error)
         self._commands.append(entry | {"duration_s": time.time() - entry["time"]})

@@ -3,6 +3,7 @@
 
 import argparse
 import bisect
+import itertools
 import json
 import lzma
 import re
@@ -10,6 +11,7 @@ import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from datetime import datetime
+from operator import itemgetter
 from pathlib import Path
 
 import fleet_plan
@@ -19,6 +21,7 @@ from harness.cli import JsonObject
 from scenario.report import count_met_windows
 
 WINDOW_S = 10
+STAGES = ["gateway", "budget", "failover", "link", "server_queue", "store", "device"]
 ROLES = ["server", "gateway", "load"]
 
 
@@ -56,7 +59,7 @@ def get_increase(host: JsonObject, start_time: float, end_time: float) -> Sample
 
 class FleetReport:
     def __init__(self, records: list[JsonObject]) -> None:
-        self._operator, *self._hosts = sorted(records, key=lambda record: record["host_index"])
+        self._operator, *self._hosts = sorted(records, key=itemgetter("host_index"))
         self._plan = {
             pool.name: pool for pool in fleet_plan.plan_pools(fleet_plan.FleetOptions(**self._operator["options"]))
         }
@@ -77,6 +80,7 @@ class FleetReport:
         self._print_commands()
         if any("load" in volume for volume in self._volumes.values()):
             self._print_windows()
+            self._print_stages()
             self._print_attainment()
             self._print_repair()
         self._print_errors()
@@ -115,7 +119,7 @@ class FleetReport:
         )
 
     def _print_resources(self) -> None:
-        intervals = {}
+        intervals: dict[str, tuple[float, float]] = {}
         for name, start_time in self._phases.items():
             duration_s = get_quantiles(end for end, _ in self._list_phase_ends(name))[1]
             if name == "load":
@@ -244,6 +248,33 @@ class FleetReport:
             "p99.9",
         ]
         print_table("Requests, with latencies in ms", header, rows)
+
+    def _print_stages(self) -> None:
+        rows = []
+        for (index, period), operation in itertools.product(enumerate(("baseline", "failure")), ("read", "write")):
+            buckets: defaultdict[float, Counter[str]] = defaultdict(Counter)
+            for samples in (host["stages"] for host in self._hosts if len(host["stages"]) == 3):
+                for key, totals in samples[index + 1].items():
+                    if key.startswith(operation):
+                        bucket = buckets[float(key.split()[1].replace("None", "inf"))]
+                        bucket.update(totals)
+                        bucket.subtract(samples[index].get(key, {}))
+            request_count = sum(bucket["request_count"] for bucket in buckets.values())
+            for label, first_fraction, last_fraction in (("25% to 75%", 0.25, 0.75), ("slowest 1%", 0.99, 1)):
+                seconds = dict.fromkeys(STAGES, 0.0)
+                end = 0
+                for _, bucket in sorted(buckets.items()):
+                    start, end = end, end + bucket["request_count"]
+                    count = min(end, last_fraction * request_count) - max(start, first_fraction * request_count)
+                    for stage in STAGES if count > 0 else ():
+                        seconds[stage] += bucket[stage] * count / (end - start)
+                count = max(1, (last_fraction - first_fraction) * request_count)
+                rows.append([period, operation, label, *(round(1000 * value / count, 2) for value in seconds.values())])
+        print_table(
+            "Mean ms of a request in each stage, as the gateways measure",
+            ["Period", "Operation", "Requests", *STAGES],
+            rows,
+        )
 
     def _print_attainment(self) -> None:
         windows_by_pool: defaultdict[str, defaultdict[int, Counter[str]]] = defaultdict(lambda: defaultdict(Counter))

@@ -18,6 +18,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from fleet_plan import FleetOptions
@@ -175,6 +176,7 @@ class FleetRun:
         ]
         command = [sys.executable, str(Path(__file__).with_name("echo_probe.py")), *map(str, probe_arguments)]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as probe:
+            host.record_stages()
             host.start_workloads()
             failure_time = start_time + arguments.baseline_s
             for signal_time, signal_number in (
@@ -183,6 +185,8 @@ class FleetRun:
             ):
                 time.sleep(max(0, signal_time - time.time()))
                 host.signal_failed_servers(signal_number)
+                with suppress(OSError):  # The report omits a host that lacks a sample.
+                    host.record_stages()
             host.wait_for_workloads()
             self._record["echo_histograms"] = json.loads(probe.communicate()[0] or "[]")
 

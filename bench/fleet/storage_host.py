@@ -1,10 +1,12 @@
 """One host's part of a fleet run: its servers, gateways, pools and loads."""
 
 import dataclasses
+import json
 import signal
 import subprocess
 import time
 import zlib
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,6 +15,7 @@ from typing import TypeVar
 import fleet_plan
 from fleet_plan import FleetOptions, Pool, Server, Volume
 from host_sampler import HostSampler
+from operator_host import get_http
 
 from harness.cli import Cli, JsonObject
 from harness.load import LoadProcess, Workload, make_nbd_uri
@@ -58,6 +61,7 @@ class StorageHost:
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._loads: dict[Volume, LoadProcess] = {}
         self._errors: list[JsonObject] = record.setdefault("errors", [])
+        self._stage_records: list[JsonObject] = record.setdefault("stages", [])
         self._pool_records: JsonObject = record.setdefault("pools", {})
         self._volume_records: JsonObject = record.setdefault("volumes", {})
 
@@ -71,6 +75,7 @@ class StorageHost:
         for index in range(GATEWAY_COUNT):
             name = f"gateway-{index}"
             flags = [f"--name={self._servers[0].name}-{name}", f"--nbd-socket={self._directory / name}.sock"]
+            flags.append(f"--http-listen={self._get_http_address(index)}")
             self._start_process(name, "gateway", *flags, f"--state-dir={self._directory / name}")
         for index in range(GATEWAY_COUNT):
             wait_for_listener(self._directory / f"gateway-{index}.sock")
@@ -134,6 +139,18 @@ class StorageHost:
             if self._pool_records[pool.name]["is_created"]:
                 self._try_step(lambda: record_pool(pool))  # noqa: B023
 
+    def record_stages(self) -> None:
+        """Append the gateways' cumulative seconds by stage, and request_count, for each operation and latency bucket."""
+        totals: defaultdict[str, Counter[str]] = defaultdict(Counter)
+        for index in range(GATEWAY_COUNT):
+            for pool in json.loads(get_http(self._cli, self._get_http_address(index), "/api/v1/gateway/stages")):
+                for operation in ("read", "write"):
+                    for bucket in pool[operation]["buckets"]:
+                        totals[f"{operation} {bucket['below_ms']}"].update(
+                            bucket["stage_seconds"], request_count=bucket["request_count"]
+                        )
+        self._stage_records.append(totals)
+
     def start_workloads(self) -> None:
         for load in self._loads.values():
             load.start_workload()
@@ -172,6 +189,9 @@ class StorageHost:
     def close_loads(self) -> None:
         for load in self._loads.values():
             load.close()
+
+    def _get_http_address(self, gateway_index: int) -> str:
+        return f"{self._address}:{self._base_port - 1 - gateway_index}"
 
     def _start_server(self, server: Server) -> int:
         """Return the size of the log before the start."""

@@ -140,7 +140,7 @@ class StorageHost:
                 self._try_step(lambda: record_pool(pool))  # noqa: B023
 
     def record_stages(self) -> None:
-        """Append the gateways' cumulative seconds by stage, and request_count, for each operation and latency bucket."""
+        """Append the gateways' request_count and seconds by stage so far, for each operation and latency bucket."""
         totals: defaultdict[str, Counter[str]] = defaultdict(Counter)
         for index in range(GATEWAY_COUNT):
             for pool in json.loads(get_http(self._cli, self._get_http_address(index), "/api/v1/gateway/stages")):

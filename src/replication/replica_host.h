@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "market/space_budget.h"
+#include "replication/control_block.h"
 #include "replication/fence_memory.h"
 #include "replication/layout.pb.h"
 #include "replication/volume_set.h"
@@ -35,6 +36,8 @@ struct ReplicaStatus {
   bool is_superseded = false;     // See replication/resumption_record.h.
   bool lacks_seal_space = false;  // The metadata map has refused a seal since the last synchronization.
   uint64_t used_bytes = 0;
+  uint64_t slot_bytes = 0;  // The part of that in the slots of snapshots. See SlotCounter.
+  bool has_uncounted_slots = false;
   uint64_t copied_bytes = 0;                 // Fetched from peers since the process started.
   uint64_t corrupt_block_count = 0;          // Detected and not yet repaired.
   std::vector<CorruptRange> corrupt_ranges;  // The first of those.
@@ -49,9 +52,21 @@ struct ReplicaStatus {
   bool operator==(const ReplicaStatus&) const = default;
 };
 
-// Makes `config`, and a catalog in which the volume has at least `block_count` blocks in that shard, durable on this
-// server. Returns the block count of that catalog.
-using LayoutRecorder = std::function<Task<Result<uint64_t>>(proto::ShardConfig config, VolumeId, uint64_t block_count)>;
+// The addresses that a catalog gives a volume within one shard.
+struct VolumeAddresses {
+  uint64_t block_count = 0;
+  uint64_t slot_blocks = 0;  // See proto::VolumeLayout.
+
+  // The cleared slots from before a resize may lie anywhere.
+  [[nodiscard]] bool admits_write(BlockRange blocks, bool is_zero) const {
+    return blocks.end <= block_count ||
+           (slot_blocks != 0 && (blocks.begin >= slot_blocks || (is_zero && blocks.end > kMinSlotBlocks)));
+  }
+};
+
+// Makes `config`, and a catalog that admits the write, durable on this server.
+using LayoutRecorder =
+    std::function<Task<Result<VolumeAddresses>>(proto::ShardConfig config, VolumeId, BlockRange blocks, bool is_zero)>;
 
 // Returns once a rollback of any commit that has completed would be detected after a reboot too.
 using HostRecordSync = std::function<Task<>()>;
@@ -80,6 +95,8 @@ class ReplicaHost {
   virtual void add_replica(PoolId pool_id, GrantId grant_id, uint64_t capacity_bytes) = 0;
   // Reserves metadata space for the seals of an added grant, until its removal. See SealSpace.
   virtual void set_seal_allowance(GrantId /*grant_id*/, uint64_t /*allowance_bytes*/) {}
+  // Sets the part of that capacity which is for the slots of snapshots.
+  virtual void set_snapshot_allowance(GrantId /*grant_id*/, uint64_t /*allowance_bytes*/) {}
   // Stops serving the grant at once, and returns when its data is durably deleted. Free the grant in the ledger after.
   virtual Task<> remove_replica(GrantId grant_id) = 0;
   // Delivers a committed config to the local members that it names. An older config is ignored.

@@ -20,6 +20,8 @@
 
 namespace fedpool::server {
 
+struct ServerOptions;
+
 // Replacements for the production components, for simulations that model data by its size. Each is optional.
 struct ComponentFactories {
   std::function<Result<std::unique_ptr<rpc::Endpoint>>(Runtime&, rpc::EndpointOptions)> create_endpoint;
@@ -27,8 +29,8 @@ struct ComponentFactories {
   std::function<std::unique_ptr<replication::ReplicaHost>(Runtime&, rpc::Endpoint&, store::BlockStore&,
                                                           store::MetadataStore&, shaper::Shaper&, Incarnation)>
       make_replica_host;
-  // Has no default, so that the server's managers refuse snapshots.
-  std::function<std::unique_ptr<pool::TaskRunner>(Runtime&, rpc::Endpoint&)> make_task_runner;
+  // Has no default, because the runner is a client. Without it, the server's managers refuse snapshots.
+  std::function<std::unique_ptr<pool::TaskRunner>(Runtime&, const ServerOptions&)> make_task_runner;
 };
 
 struct ServerOptions {
@@ -55,6 +57,8 @@ struct ServerOptions {
   // See market::resolve_write_surcharge(). A factor of 1 sells up to 2.4 times the writes, which disks deliver only
   // while they are half empty; choose it for a fleet that stays so. See journal/sold-write-cost.md.
   std::optional<market::WriteCostSetting> write_cost;
+  // See store::StoreOptions. It must be at least as fast as `profile`, and outlive the server.
+  Device* log_device = nullptr;
   // Called at most once, from the event loop, after a device write or sync has failed or if another server has the
   // name. The caller must then destroy the server, and may do so inside the callback.
   std::function<void(const Status&)> handle_fatal_error;

@@ -31,7 +31,7 @@ Task<> Manager::wait_for_capacity() {
   const auto lacks_capacity = [&](const proto::ShardRecord& shard) {
     // Copying data may take hours.
     if (is_moving(shard) && context_.observations.estimate_used_bytes(shard) > kMaxAwaitedCopyBytes) return false;
-    return get_held_bytes(shard) < context_.state.make_required_grant(shard.shard_index()).capacity_bytes();
+    return get_held_bytes(shard) < get_amounts(context_.state.make_required_grant(shard.shard_index())).capacity_bytes;
   };
   while (std::ranges::any_of(context_.state.get_shards(), lacks_capacity) && context_.get_time() < deadline) {
     co_await context_.changed.wait_until(deadline);
@@ -209,6 +209,7 @@ ResponseTask<proto::RecoverPoolRequest> Manager::handle_request(proto::RecoverPo
   if (context_.needs_recovery())
     FEDPOOL_CO_RETURN_IF_ERROR(co_await merge_member_layouts(context_, request.recovery()));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_reports());
+  if (snapshots_) FEDPOOL_CO_RETURN_IF_ERROR(co_await snapshots_->expire_damaged_snapshots(request.recovery()));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_lost_members(context_, request.recovery(), lost_ids));
   co_return proto::RecoverPoolRequest::Response();
 }

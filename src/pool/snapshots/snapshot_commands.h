@@ -32,9 +32,19 @@ Result<proto::PoolCommand> make_complete_command(const ReplicatedState& state, c
 proto::PoolCommand make_abort_command(const ReplicatedState& state, const VolumeIds& volume_ids);
 Result<proto::PoolCommand> make_delete_command(const ReplicatedState& state,
                                                const proto::DeleteSnapshotRequest& request);
+Result<proto::PoolCommand> make_hold_command(const ReplicatedState& state,
+                                             const proto::SetSnapshotHoldRequest& request);
+// The snapshot must be READY.
+proto::PoolCommand make_expiry_command(const ReplicatedState& state, VolumeId volume_id, uint64_t snapshot_id,
+                                       std::string_view cause);
+// Expires every snapshot of the next volume that has one, and has blocks in one of the shards. Those may have lost
+// slot entries, and a read would then return the contents of a later snapshot.
+proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::set<uint32_t>& shard_indices);
 // Records the success of a CLEANUP task with `task_revision`.
 proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId volume_id, uint64_t task_revision);
 
+// Fails with kFailedPrecondition if a snapshot of the volume is held.
+Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume);
 bool has_pending_snapshot(const proto::VolumeLayout& volume);
 // Whether a shard may have a cut without a record: after a removal, and after a rebuild of the pool's group.
 bool needs_cleanup(const ReplicatedState& state, const proto::VolumeLayout& volume);

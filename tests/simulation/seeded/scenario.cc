@@ -134,6 +134,20 @@ void plan_random_outage(Scenario& scenario, Random& random) {
   }
 }
 
+void apply_focus(Scenario& scenario, Focus focus, Random& random);
+
+void plan_snapshots(Scenario& scenario, Random& random) {
+  using enum Focus;
+  const Focus focus =
+      draw_value(random, {kNone,           kNone,         kNone,          kNone,        kFailedWrites,   kFailedWrites,
+                          kFailedWrites,   kFailedWrites, kSlowTakeovers, kTwoCopies,   kDamagedBlocks,  kRemovals,
+                          kLostRacks,      kLostRacks,    kAbsentRacks,   kOldDisks,    kSilenceInMoves, kContention,
+                          kSingleFailures, kConnections,  kLostVoters,    kSlowRepairs, kSmallGroups,    kIdentities});
+  apply_focus(scenario, focus, random);
+  scenario.has_snapshots = true;
+  scenario.pools[0].capacity_bytes += kSecondVolumeBytes;
+}
+
 void apply_focus(Scenario& scenario, Focus focus, Random& random) {
   ClusterOptions& cluster = scenario.cluster;
   switch (focus) {
@@ -141,6 +155,8 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       if (random.draw_bool(0.1)) cluster.gateway_count = draw_between(random, 4, 6);
       if (!scenario.is_single_failure() && random.draw_bool(0.3)) plan_random_outage(scenario, random);
       break;
+    case Focus::kSnapshots:
+      return plan_snapshots(scenario, random);
     case Focus::kAbsentRacks:
       return plan_absent_rack(scenario, random);
     case Focus::kSlowRepairs:
@@ -249,6 +265,13 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.fault_phase_duration = 30s;
       scenario.focused_faults.insert({"bare_majority_rollback", "gateway_crash", "scratch_pools"});
       break;
+    case Focus::kLogDevices:
+      scenario.has_log_devices = true;
+      if (random.draw_bool(0.5)) break;
+      scenario.focused_faults = {"empty_disk",   "old_disk",       "corruption",   "unreadable_blocks",
+                                 "failed_reads", "failed_writes",  "failed_syncs", "stalled_disk",
+                                 "full_disk",    "fragmented_disk"};
+      break;
     case Focus::kLargeFleet:
       scenario.is_large_fleet = true;
       break;
@@ -346,17 +369,18 @@ Scenario draw_scenario(uint64_t seed, Focus focus) {
   scenario.trusts_host_records = random.draw_bool(0.3);
   if (seed % 2 == 1) scenario.cluster.write_cost.reset();
   apply_focus(scenario, focus, random);
-  scenario.cluster.configure_server = [random, min_device_bytes = scenario.min_device_bytes,
-                                       bytes_per_second = scenario.device_bytes_per_second,
-                                       trusts_host_record = scenario.trusts_host_records](
-                                          size_t, server::ServerOptions& options, ServerHardware& hardware) mutable {
-    options.trusts_host_record = trusts_host_record;
-    hardware = draw_hardware(random);
-    hardware.device_bytes = std::max(hardware.device_bytes, min_device_bytes);
-    if (bytes_per_second == 0) return;
-    hardware.profile.bandwidth_bytes_per_second = bytes_per_second;
-    hardware.emulates_device = true;
-  };
+  scenario.cluster.configure_server =
+      [random, min_device_bytes = scenario.min_device_bytes, bytes_per_second = scenario.device_bytes_per_second,
+       has_log_devices = scenario.has_log_devices, trusts_host_record = scenario.trusts_host_records](
+          size_t, server::ServerOptions& options, ServerHardware& hardware) mutable {
+        options.trusts_host_record = trusts_host_record;
+        hardware = draw_hardware(random);
+        hardware.device_bytes = std::max(hardware.device_bytes, min_device_bytes);
+        if (has_log_devices) hardware.log_device_bytes = store::kMinLogDeviceBytes;
+        if (bytes_per_second == 0) return;
+        hardware.profile.bandwidth_bytes_per_second = bytes_per_second;
+        hardware.emulates_device = true;
+      };
   return scenario;
 }
 
@@ -367,6 +391,7 @@ std::string describe_scenario(const Scenario& scenario) {
                                  scenario.cluster.gateway_count, kOverlapNames.at(to_number(scenario.overlap)));
   for (const PoolOptions& pool : scenario.pools) text += fmt::format(" {}.copy_count={}", pool.name, pool.copy_count);
   if (!scenario.cluster.write_cost) text += " true_write_cost";
+  if (scenario.has_snapshots) text += " snapshots";
   if (scenario.has_front_ends) text += " front_ends";
   if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;

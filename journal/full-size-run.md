@@ -10,3 +10,59 @@ no idle processor was left to tell the product's waiting from the host's. Only s
 
 Three rehearsals answered the first question. They cannot show what grows with the fleet: the directory of 4,000 pools, gossip, status queries, the auctions after the loss of
 400 servers, and the cold start. The full run uses 225 machines with 80 servers each, because a machine's tunnel saturates near 30,000 packets a second.
+
+## The first full run
+
+Real processes at adbef84 (`bench/fleet`): 18,000 servers with sparse, emulated disks of 1 to 3.1 TB at a fiftieth of their speed, 4,000 pools with 9 PB, 80% sold, 900 gateways and
+encrypted links. The machines are shared 8-vCPU virtual machines whose speed differs by up to two times, and their network is a tunnel that runs on one of their cores. One run.
+**The load collapsed the fleet: attainment was 0, with 191,954 I/O errors and 17,497 moves in untouched pools.** No read was wrong, and no server was overcommitted.
+
+Processor shares are of the mean machine, until 90% had finished. *Sending* is all time outside our processes, mostly the tunnel. The disks are memory, so their time is only in the table of requests.
+
+| Phase | Limit, and how it is counted | Half / 90% / last | Computing | Sending | Stolen | Waiting | Waiting for, and why the last were last |
+|---|---|---|---|---|---|---|---|
+| Start the processes | Not counted | 0.5 / 0.6 / 1.0 s | | | | | |
+| Join, by server | 0.1 s: 15 doublings of gossip, at two round trips of 3 ms | 4 / 8 / 79 s | 4% | 5% | 2% | 89% | Until then, each `server list` showed 20 to 700 running servers as unknown. |
+| Create 4,000 pools | 10 s: their processor time, on all cores | 36 / 41 / 57 s | 13% | 11% | 5% | 71% | Each machine creates 18 in turn. One pool took 47 s, after a timeout of its auction. |
+| Create 5,844 volumes | 7 s: the same | 52 / 55 / 59 s | 4% | 8% | 4% | 83% | The manager of the 40 TB pool, which confirms each of its 1,125 volumes with about 800 members. |
+| Attach, and write 450 GB | 18 s: 900 Mbit/s per machine, the best rate of a rehearsal | 68 / 90 / 120 s | 27% | 18% | 6% | 49% | The volumes of that pool (half after 47 s; other pools' after 8 and 27 s). The last three machines had 28% to 57% steal, against a median of 1%. 47 volumes got no load, because their prefill failed three times or we ended it. |
+| 320,000 requests a second | 7,100 packets a second per machine, at 5 per request; the tunnel carries 29,000 | **Never on time** | 45% | 29% | 4% | 21% | The tunnel, which was saturated with **20 packets per offered request**. |
+| Repair 400 servers | 0.4 s of copying, after a grace period of about 11 s | Not separable from the collapse | 44% | 29% | 4% | 22% | The same |
+
+The cold start and the read-back were not run, to save the budget. `cluster status` took 1.9 s before the load and 13 s during it; `pool list` took 12 to 15 s, and `/metrics` 9 s.
+
+| Mean ms of a write, before the rack failure | Gateway | Failover | Link | Server | Disk | Limit: echo and disk |
+|---|---|---|---|---|---|---|
+| Full size: typical | 718 | 940 | 1,101 | 7.7 | 6.2 | 3.7 on idle machines; the echo itself took 200 to 1,800 |
+| Full size: slowest 1% | 8,264 | 7,853 | 1,271 | 9.1 | 6.0 | |
+| Rehearsal, 1,770 requests a second per machine: typical | 0.07 | 0.12 | 11.3 | 0.26 | 0.89 | 8.4 |
+| The same: slowest 1% | 99 | 129 | 275 | 1.3 | 1.4 | |
+| Rehearsal, 590 requests a second per machine: typical | 0.01 | 0 | 3.05 | 0.15 | 0.73 | 3.3 |
+| The same: slowest 1% | 5.8 | 10.8 | 42.7 | 0.3 | 1.1 | About 50 |
+
+### Rehearsals on 15 machines
+
+| Servers; requests a second | Result |
+|---|---|
+| 1,500; 26,500. Every machine had servers of all racks | One slow machine's tunnel fell 7 s behind and took majorities with it: 8,371 errors. That placement was our mistake. |
+| 1,500; 26,500. One rack per machine | A machine with 30% steal fell behind, and later another: attainment 0.2, 1,314 errors and 1,809 moves in untouched pools. |
+| 1,200; 8,900 | No error, 5 moves in untouched pools, attainment 0.94 with one slow machine of 15. Repairs ended after 13 / 17 / 26 s. |
+
+A wrong guess: that a lower priority for our processes would protect the tunnel. It already had the higher one, and is limited by its single thread.
+
+### What the table says
+
+The machines were busy, and mostly with packets that carry no tenant data. Frames per machine and second, counted by a temporary patch:
+
+| | Rehearsal, steady | Collapse |
+|---|---|---|
+| Offered requests | 1,770 | 1,425 |
+| Writes, reads and probes | 4,500 | 3,400 |
+| Releases that only carry a watermark | 2,260 | 700 |
+| Pings of gateways and of links | 360 | 2,300 |
+| Fences, seals, extent lists and config exchanges | 30 | 1,900 |
+| Managers' updates, Raft messages and synchronizations | 240 | 1,200 |
+| All packets, with replies and TCP's acknowledgments | 21,200 | 29,200 |
+
+So there are two jobs: fewer packets for a healthy request, and no additional work as the reaction to a late answer. The second makes the overload permanent: by calculation, the full run's
+steady load needs 17,000 packets a second. The trigger was probably the burst of reconnections and fences when all loads started.

@@ -32,7 +32,7 @@ class Operator:
 
     def initialize_cluster(self, server_count: int, timeout_s: float) -> None:
         wait_until(lambda: self._cli.run("cluster", "init"), "cluster init", timeout_s)
-        wait_until(lambda: self.poll_servers()["up"] == server_count, "servers to join", timeout_s, interval_s=2)
+        wait_until(lambda: self.poll_servers().total() == server_count, "servers to join", timeout_s, interval_s=2)
 
     def poll_servers(self) -> Counter[str]:
         """Return the number of servers in each state, and record any overcommitted one."""

@@ -121,7 +121,7 @@ class FleetRun:
                     "inspect_before": operator.poll_cluster_status,
                     "load": lambda: operator.poll_until(time.time() + self._arguments.duration_s),
                     "inspect_after": operator.poll_cluster_status,
-                    "cold_start": lambda: operator.wait_for_healthy_pools(PHASE_TIMEOUT_S / 2),
+                    "cold_start": lambda: operator.wait_for_healthy_pools(PHASE_TIMEOUT_S),
                 }
             )
         finally:

@@ -2,8 +2,11 @@
 
 import dataclasses
 import json
+import math
+import os
 import signal
 import subprocess
+import threading
 import time
 import zlib
 from collections import Counter, defaultdict
@@ -23,7 +26,10 @@ from harness.waiting import wait_for_listener, wait_until
 
 GATEWAY_COUNT = 4
 ATTEMPT_COUNT = 3
-PHASE_TIMEOUT_S = 150
+# A few slow hosts must not keep all others waiting.
+PHASE_TIMEOUT_S = 75
+
+INSPECTION_TIMEOUT_S = 10
 
 Item = TypeVar("Item")
 
@@ -59,6 +65,7 @@ class StorageHost:
         self._pools = [pool for pool in fleet_plan.plan_pools(options) if pool.host_index == host_index]
         self._volumes = [volume for volume in fleet_plan.plan_volumes(options) if volume.host_index == host_index]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._deadline = math.inf
         self._loads: dict[Volume, LoadProcess] = {}
         self._errors: list[JsonObject] = record.setdefault("errors", [])
         self._stage_records: list[JsonObject] = record.setdefault("stages", [])
@@ -94,6 +101,9 @@ class StorageHost:
                 self._volume_records[get_export_name(volume)] = {}
 
     def prefill_volumes(self, duration_s: float) -> None:
+        """A load that has not written its working set by the deadline is ended, and its volume stays idle."""
+        self._deadline = time.time() + PHASE_TIMEOUT_S
+
         def prefill_volume(index: int) -> None:
             volume = self._volumes[index]
             workload = Workload(
@@ -111,7 +121,12 @@ class StorageHost:
             def start_load() -> None:
                 load = LoadProcess(self._cli.binary, workload)
                 self._sampler.add_process(load.process_id, "load")
-                load.wait_for_prefill()
+                timer = threading.Timer(self._deadline - time.time(), os.kill, (load.process_id, signal.SIGKILL))
+                timer.start()
+                try:
+                    load.wait_for_prefill()
+                finally:
+                    timer.cancel()
                 self._loads[volume] = load
                 self._volume_records[get_export_name(volume)]["prefill_end_time"] = time.time()
 
@@ -122,16 +137,17 @@ class StorageHost:
 
     def record_pools(self, label: str) -> None:
         """Record each pool's state, its roles on the failed servers, and its recent events under `label`."""
+        self._deadline = time.time() + INSPECTION_TIMEOUT_S
 
         def record_pool(pool: Pool) -> None:
-            status = self._cli.get_pool(pool.name)
+            status = json.loads(self._cli.run("pool", "show", pool.name, "--json", timeout_s=INSPECTION_TIMEOUT_S))
             entry = {
                 key: status[key] for key in ("state", "reasons", "manager", "shard_count", "used_bytes", "counters")
             }
             for role in ("members", "standbys", "voters"):
                 names = set(status[role] or [])
                 entry[role] = {"count": len(names), "failed_count": len(names & self._failed_names)}
-            events = self._cli.run_json("pool", "events", pool.name)
+            events = json.loads(self._cli.run("pool", "events", pool.name, "--json", timeout_s=INSPECTION_TIMEOUT_S))
             entry["last_events"] = {event["kind"]: [event["time"], event["message"]] for event in events}
             self._pool_records[pool.name][label] = entry
 
@@ -219,6 +235,8 @@ class StorageHost:
 
     def _try_step(self, step: Callable[[], object]) -> bool:
         for attempt in range(ATTEMPT_COUNT):
+            if time.time() > self._deadline:
+                break
             try:
                 step()
             except RuntimeError as error:

@@ -33,6 +33,7 @@ struct Options {
   double load_scale = 1;
   std::optional<uint32_t> aging_pass_count;
   std::string environment = "{}";
+  bool uses_log_devices = false;
   bool is_verbose = false;
   bool is_repair_only = false;
   bool checks_expectations = false;
@@ -213,18 +214,24 @@ class ScenarioRun {
     const size_t rack_count = fleet.at("racks");
     FEDPOOL_CHECK(generations_.size() % rack_count == 0, "server_count={} is no multiple of racks={}",
                   generations_.size(), rack_count);
+    const EnvironmentOptions environment = make_environment_options();
     return {
         .seed = seed,
         .rack_count = rack_count,
         .servers_per_rack = generations_.size() / rack_count,
         .gateway_count = rack_count,
         .write_cost = get_write_cost(),
+        .declared_link_bytes_per_second = environment.declares_link_rate ? environment.link_mbit_s * 1e6 / 8 : 0,
         .configure_server = [this](size_t server_index, server::ServerOptions& /*options*/, ServerHardware& hardware) {
           const json& generation = generations_.at(server_index);
           hardware = {.device_bytes = generation.at("capacity_mib").get<uint64_t>() * kMiB,
                       .profile = {generation.at("iops"), generation.at("bandwidth_mib_s").get<double>() * kMiB,
                                   generation.at("latency_us").get<int>() * 1us},
                       .emulates_device = true};
+          if (options_.uses_log_devices || scenario_.value("log_devices", false)) {
+            hardware.log_device_bytes =
+                round_up(std::max(hardware.device_bytes / 100, store::kMinLogDeviceBytes), kBlockBytes);
+          }
         }};
   }
 
@@ -586,6 +593,7 @@ int main(int argc, char** argv) {
   app.add_flag("--repair-only", options.is_repair_only,
                "Applies the first event after 3 s, and stops at full redundancy");
   app.add_option("--fleet-state", options.fleet_state_path, "Writes the input of bench/repair_optimum.py to this file");
+  app.add_flag("--log-devices", options.uses_log_devices, "Give each server one, of 1% of its size and the same speed");
   CLI11_PARSE(app, argc, argv);
   fedpool::simulation::ScenarioRun run(options);
   run.run_load();

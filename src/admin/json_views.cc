@@ -73,6 +73,8 @@ Json make_json(const proto::ServerRecord& record) {
           {"advertised", make_resources(offer.advertised_capacity_bytes(), offer.advertised_iops())},
           {"granted", make_resources(offer.granted_capacity_bytes(), offer.granted_iops())},
           {"write_cost", std::round(100 * (1 + offer.write_surcharge())) / 100},
+          {"link_bytes_per_second", offer.link_rate() != 0 ? Json(offer.link_rate()) : Json()},
+          {"granted_link_bytes_per_second", offer.granted_link_rate()},
           {"used_bytes", offer.used_bytes()},
           {"latency_ms", make_milliseconds(offer.latency_us())},
           {"scrub_percent", offer.scrub_percent()},
@@ -220,7 +222,7 @@ Json make_json(const ClusterStatus& status) { return make_json(status, status.po
 Json make_json(const ClusterStatus& status, std::span<const proto::PoolStatus> pools, PoolDetail detail) {
   Json document = make_rack_totals(sum_racks(status.racks));
   document["sold_iops"] = {{"nominal", sum_sold_iops(status, 0)},
-                           {"true", sum_sold_iops(status, shaper::kStoreWriteSurcharge)}};
+                           {"true", sum_sold_iops(status, compute_true_write_surcharge(status))}};
   document["pool_counts"] = make_state_counts(count_pools_by_state(status.pools));
   const RackLossAssessment assessment = assess_rack_loss(status);
   document["largest_rack_loss"] = {{"rack", assessment.rack},

@@ -24,7 +24,18 @@ inline constexpr uint64_t kMetadataBytesPerGrant = 1024;
 // A volume's first seal record, or a further seal in it, with one aborted write.
 inline constexpr uint64_t kSealBytesPerObject = 144;
 
-enum class Rejection { kNone, kClosed, kRepairPending, kGrantCount, kMetadata, kCapacity, kIops, kLatency, kStaleBid };
+enum class Rejection {
+  kNone,
+  kClosed,
+  kRepairPending,
+  kGrantCount,
+  kMetadata,
+  kCapacity,
+  kIops,
+  kLink,
+  kLatency,
+  kStaleBid
+};
 
 std::string_view describe_rejection(Rejection rejection);
 
@@ -72,6 +83,8 @@ uint64_t compute_metadata_bytes(const proto::Grant& grant, HeldMetadata held = H
 // add_grant() leaves this to its caller, which knows what the server holds.
 void take_metadata_space(proto::Bid& bid, uint64_t byte_count);
 
+// Whether the link has room for `grant`, or the server oversells.
+bool is_link_admissible(const proto::Bid& bid, const proto::Grant& grant);
 Rejection check_admission(const proto::Bid& bid, const proto::Grant& grant, proto::GrantPriority priority,
                           HeldMetadata held = HeldMetadata::kNothing);
 
@@ -86,7 +99,7 @@ bool meets_window_tail(const proto::Bid& bid, const proto::Grant& grant);
 bool meets_latency_targets(const proto::Bid& bid, const proto::Grant& grant);
 // Returns about the lowest p99 above that of `grant` for meets_latency_targets(), or Duration::max().
 Duration find_admissible_p99(const proto::Bid& bid, proto::Grant grant);
-// Returns how many more charged IOPS with the p99 and the write share of `grant` would meet that p99.
+// Returns how many more charged IOPS with the p99 and the write share of `grant` would meet that p99 and fit the link.
 double get_latency_iops_limit(const proto::Bid& bid, proto::Grant grant);
 
 // Whether a short queue on this server already takes much of the grant's p99.

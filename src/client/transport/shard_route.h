@@ -30,7 +30,8 @@ class ShardRoute : public replication::ShardQuorum {
   ShardRoute(FrameRouter& router, proto::ShardConfig config, replication::Relocations relocations = {})
       : ShardQuorum(std::move(config), std::move(relocations)),
         scheduler_(router.get_scheduler()),
-        round_trip_(router.get_round_trip()) {
+        round_trip_(router.get_round_trip()),
+        host_link_(router.get_host_link()) {
     for (const size_t index : MemberIndices(get_all())) {
       channels_.push_back(router.get_channel(get_address(index)));
       grant_ids_.push_back(GrantId{get_members()[index]->grant_id()});
@@ -38,6 +39,10 @@ class ShardRoute : public replication::ShardQuorum {
   }
 
   [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return round_trip_; }
+  // Returns how long a frame that is sent now waits for the link of this host, or zero if that is unknown.
+  [[nodiscard]] Duration get_link_backlog() const {
+    return host_link_ != nullptr ? host_link_->outgoing.get_backlog() : 0s;
+  }
   [[nodiscard]] PeerChannel& get_channel(size_t index) const { return *channels_[index]; }
   [[nodiscard]] GrantId get_grant_id(size_t index) const { return grant_ids_[index]; }
 
@@ -92,6 +97,7 @@ class ShardRoute : public replication::ShardQuorum {
 
   const Scheduler& scheduler_;
   const rpc::RoundTripEstimator& round_trip_;
+  const rpc::HostLink* host_link_;
   absl::InlinedVector<std::shared_ptr<PeerChannel>, 4> channels_;
   absl::InlinedVector<GrantId, 4> grant_ids_;  // Saves two cache misses per frame.
 };

@@ -55,7 +55,8 @@ else()
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
-                late_volumes declarations old_disks restored_hosts full_disks log_devices mistaken_removals connections)
+                late_volumes declarations old_disks restored_hosts full_disks log_devices mistaken_removals connections
+                snapshots)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   add_planted_bug_test(
@@ -85,5 +86,13 @@ else()
     connections "not linearizable"
     nbd.skip_probe nbd.ignore_close nbd.ignore_later_read nbd.ignore_later_write nbd.overtake_closed_connection
     nbd.no_grace_period nbd.endless_grace_period)
+  set(SNAPSHOT_BUGS
+      commit_unanswered_link cut_at_control_write cut_shard_by_shard drop_seals_before_history handover_ignores_queue
+      merge_overwrites_entry preserve_for_hidden_cut preserve_no_rewrite preserve_only_rewrites preserve_zeros_as_hole
+      prior_version_from_one_reply read_live_without_entry read_newest_version read_without_agreement
+      read_without_validation read_without_version_check reuse_uncleared_slot rewrite_ignores_kind skip_slot_probe
+      watermark_passes_queue)
+  list(TRANSFORM SNAPSHOT_BUGS PREPEND snapshot.)
+  add_planted_bug_test(snapshots "" ${SNAPSHOT_BUGS})
   add_planted_bug_test(none "liveness" ignore_black_hole)
 endif()

@@ -204,13 +204,6 @@ Task<Result<store::BlockData>> serve_probe(Member& member, const Request& reques
   co_return store::BlockData{*std::move(extents)};
 }
 
-// Returns the versions below a stored write. kMaxVersion stands for unknown ones.
-Task<ExtentList> list_replaced_extents(Member& member, const RequestHeader& header) {
-  Result<ExtentList> extents = co_await member.read_extents(header.volume_id, header.blocks, {}, header.version);
-  if (!extents.ok() || extents->size() == kMaxListedExtents) co_return ExtentList{{header.blocks, kMaxVersion}};
-  co_return *std::move(extents);
-}
-
 ReplyStatus check_unowned_read(const Member& member, const RequestHeader& header) {
   const uint64_t config_number = get_config_number(header.version.epoch);
   if (config_number < member.get_config_number()) return ReplyStatus::kSuperseded;
@@ -340,10 +333,13 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   const bool is_current = member->is_current();
   if (status == ReplyStatus::kOk) {
     if (header.type == FrameType::kWrite) {
-      status = co_await serve_write(*member, request, permit_time);
-      if (status == ReplyStatus::kOk && (header.probe_flags & RequestHeader::kPriorVersions) != 0) {
-        blocks.extents = co_await list_replaced_extents(*member, header);
+      if ((header.probe_flags & RequestHeader::kPriorVersions) != 0) {
+        // Afterwards, this would need a search of the undo log. A duplicate finds its own version.
+        Result<ExtentList> extents = co_await member->read_extents(header.volume_id, header.blocks);
+        const bool is_complete = extents.ok() && extents->size() < kMaxListedExtents;
+        blocks.extents = is_complete ? *std::move(extents) : ExtentList{{header.blocks, kMaxVersion}};
       }
+      status = co_await serve_write(*member, request, permit_time);
     } else {
       Task<Result<store::BlockData>> read =
           header.type == FrameType::kProbe ? serve_probe(*member, request)

@@ -52,7 +52,8 @@ struct RequestHeader {
   // The values of `probe_flags`.
   static constexpr uint16_t kIdle = 1;  // In a release: it only carries the watermark, and the epoch continues.
   static constexpr uint16_t kStoredVersions = 2;  // The reply includes the aborted writes.
-  // Also in a read: the reply skips the writes from a version on. In a write: the reply lists the versions below it.
+  // Also in a read: the reply skips the writes from a version on. In a write: the reply lists the versions that it
+  // has found, or kMaxVersion if they are unknown.
   static constexpr uint16_t kPriorVersions = 4;
   static constexpr uint16_t kSyncHostRecord = 8;  // The reply is empty, and follows MemberContext::sync_host_record.
   static constexpr uint16_t kRewrite = 16;        // In a write: the watermark cannot advance without it.

@@ -109,6 +109,11 @@ void History::start_draining() {
 }
 
 void History::preserve_write(std::unique_ptr<QueuedWrite> write, std::optional<ExtentList> prior_extents) {
+  const auto is_preserved = [this](const Extent& extent) { return extent.version >= get_target().cut; };
+  if (exclusive_count_ == 0 && prior_extents && !control_.list_write_cuts().empty() &&
+      std::ranges::all_of(*prior_extents, is_preserved)) {
+    return ownership_->release_watermark(write->hold_);
+  }
   tasks_.spawn(run_write_task(std::move(write), std::move(prior_extents)));
 }
 

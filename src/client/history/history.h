@@ -35,7 +35,7 @@ class History {
   };
 
   // A tenant write that holds the watermark. Destroying it before it is preserved ends the epoch.
-  class QueuedWrite {
+  class QueuedWrite : public CacheAllocated {
    public:
     // Must directly follow the Ownership::start_write() of `blocks`.
     QueuedWrite(History& history, BlockRange blocks);

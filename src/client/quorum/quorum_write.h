@@ -38,7 +38,7 @@ class QuorumWrite final : public QuorumOperation, private ReplyObserver {
   [[nodiscard]] bool may_be_stored() const { return !requests_.is_refused_by_all(); }
 
  private:
-  struct PriorReports {
+  struct PriorReports : CacheAllocated {
     absl::InlinedVector<ExtentList, 4> extents;  // By member index.
     MemberSet current;
   };

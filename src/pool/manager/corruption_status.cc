@@ -9,6 +9,7 @@
 #include "base/name_list.h"
 #include "pool/manager/pool_status.h"
 #include "pool/reconciler/salvage_rules.h"
+#include "replication/control_block.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::pool {
@@ -20,13 +21,19 @@ constexpr size_t kMaxListedBlocks = 4096;
 // Blocks by volume name and by index within the volume.
 class VolumeBlocks {
  public:
+  // With `selects_entries`, holds the blocks whose snapshot entries are in the ranges, instead of the live ones.
+  explicit VolumeBlocks(bool selects_entries = false) : selects_entries_(selects_entries) {}
+
   void add_range(const VolumeField& volumes, uint32_t shard_index, const proto::CorruptRange& range) {
     const auto volume = std::find_if(volumes.begin(), volumes.end(),
                                      [&](const auto& candidate) { return candidate.volume_id() == range.volume_id(); });
     if (volume == volumes.end()) return;
     for (uint64_t block = range.begin_block(); block < range.end_block() && blocks_.size() < kMaxListedBlocks;
          ++block) {
-      if (const auto index = find_volume_block(*volume, shard_index, block)) blocks_.emplace(volume->name(), *index);
+      const auto address = replication::find_slot_address(volume->slot_blocks(), block);
+      const bool is_entry = address && address->slot != 0;
+      if (is_entry != selects_entries_) continue;
+      if (const auto index = find_volume_block(*volume, shard_index, is_entry ? address->live_index : block)) blocks_.emplace(volume->name(), *index);
     }
   }
 
@@ -47,6 +54,7 @@ class VolumeBlocks {
   }
 
  private:
+  bool selects_entries_;
   std::set<std::pair<std::string_view, uint64_t>> blocks_;
 };
 
@@ -125,6 +133,7 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
   VolumeBlocks salvageable_blocks;
   std::set<std::string> unsearched_servers;
   VolumeBlocks hidden_blocks;
+  VolumeBlocks lost_entries(/*selects_entries=*/true);
   for (const auto& [server_id, member] : observations.members) {
     if (!member.is_reachable()) continue;
     uint64_t corrupt_count = 0;
@@ -141,6 +150,7 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
           std::set<std::string> names = list_unsearched_servers(state, observations, report);
           blocks = names.empty() ? &lost_blocks : &salvageable_blocks;
           unsearched_servers.merge(names);
+          lost_entries.add_range(volumes, report.grant().shard_index(), range);
         }
         blocks->add_range(volumes, report.grant().shard_index(), range);
       }
@@ -161,6 +171,11 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
         {proto::POOL_STATE_UNAVAILABLE,
          fmt::format("corrupt blocks fail reads, but absent servers may have intact copies; restart {}: {}",
                      format_name_list(unsearched_servers, kMaxListedRanges), salvageable_blocks.format_ranges())});
+  }
+  if (!lost_entries.is_empty()) {
+    reasons.push_back({proto::POOL_STATE_DEGRADED,
+                       "snapshots fail reads of overwritten blocks with no reachable intact copy; delete those that do: " +
+                           lost_entries.format_ranges()});
   }
   if (std::string text = describe_hidden_blocks(volumes, observations); !text.empty()) {
     reasons.push_back({proto::POOL_STATE_UNAVAILABLE, std::move(text)});

@@ -100,6 +100,7 @@ struct VolumeService {
     adoption.cancel_all();
     vhost_server.reset();
     co_await nbd_server->shut_down(kShutdownTimeout);
+    co_await catalog->flush_usage();
   }
 
   Task<> adopt_connections(Mailbox& mailbox) {

@@ -54,6 +54,12 @@ class ClusterCatalog final : public VolumeCatalog {
         name, [&](const auto& found) { return has_volume(found, name) && found.volume->size_bytes() >= size_bytes; });
   }
 
+  Task<> flush_usage() override {
+    const auto volumes = volumes_;
+    for (const auto& [name, volume] : volumes) volume->get_reporter().flush_usage();
+    for (const auto& [name, volume] : volumes) co_await volume->get_reporter().wait_for_usage();
+  }
+
   Task<Result<std::vector<std::string>>> list_pools() override {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await directory_.wait_for_cluster(request_timeout_));
     co_return co_await directory_.list_pool_names();

@@ -59,6 +59,8 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
                                        proto::PollTasksRequest, proto::FinishTaskRequest>(
                         server.endpoint, [this](auto request) { return handle_request(std::move(request)); }),
                     std::back_inserter(registrations_));
+  registrations_.push_back(server.endpoint.serve<proto::GetUsageRequest>(
+      [this](proto::GetUsageRequest request) { return handle_request(request); }));
   agent.get_replica_host().set_resumption_hooks(make_resumption_hooks());
 }
 

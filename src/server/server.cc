@@ -12,6 +12,7 @@
 #include "pool/status_relay.h"
 #include "replication/replica_service.h"
 #include "server/access_policy.h"
+#include "server/gateway_contacts.h"
 #include "server/name_guard.h"
 #include "server/rollback_detector.h"
 #include "shaper/store_pacing.h"
@@ -217,7 +218,7 @@ class StorageServer final : public Server {
     recovery_service_.emplace(*context_, *agent_, *pool_service_, *store_);
     status_relay_ = pool::serve_status_relay(runtime_, *endpoint_);
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
-    server_registrations_ = rpc::serve_methods<proto::SetGatewayGenerationRequest, proto::AnnounceStopRequest>(
+    server_registrations_ = rpc::serve_methods<proto::SetGatewayGenerationRequest, proto::ListGatewaysRequest, proto::AnnounceStopRequest>(
         *endpoint_, [this](auto request) { return handle_request(std::move(request)); });
     name_guard_.emplace(runtime_, *endpoint_, *membership_,
                         NameGuardOptions{ref_, [this] { return agent_->is_empty(); }, options_.handle_fatal_error});
@@ -282,6 +283,10 @@ class StorageServer final : public Server {
     co_return response;
   }
 
+  rpc::ResponseTask<proto::ListGatewaysRequest> handle_request(proto::ListGatewaysRequest /*request*/) {
+    co_return gateway_contacts_.list_contacts(runtime_.get_time());
+  }
+
   [[nodiscard]] std::string get_pool_name(PoolId pool_id) const {
     const pool::PoolVoter* voter = pool_service_->find_voter(pool_id);
     return voter != nullptr ? voter->get_state().get_header().name() : fmt::format("{:016x}", to_number(pool_id));
@@ -342,9 +347,11 @@ class StorageServer final : public Server {
   uint64_t published_used_bytes_ = 0;
   std::string secondary_secret_peer_;
   std::vector<rpc::SecretKey> reviewed_keys_;  // The keys for which secondary_secret_peer_ was determined.
+  GatewayContacts gateway_contacts_;
   ServerAccessPolicy access_policy_{
       [this](const std::string& name) { return membership_->get_gateway_generation(name); },
-      [this](PoolId pool_id) { return get_pool_name(pool_id); }};
+      [this](PoolId pool_id) { return get_pool_name(pool_id); },
+[this](const rpc::Link& link) { gateway_contacts_.record_contact(link, runtime_.get_time()); }};
   bool is_oversold_ = false;
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;

@@ -1,5 +1,6 @@
 #include "traffic/request_trace.h"
 
+#include <algorithm>
 #include <numeric>
 #include <utility>
 
@@ -21,6 +22,21 @@ Duration take_time(Duration& source, Duration amount) {
 void RequestPath::set_latency(Duration latency) {
   times.get_time(Stage::kGateway) = {};
   times.get_time(Stage::kGateway) = std::max(Duration(), latency - std::reduce(times.begin(), times.end()));
+}
+
+proto::LateCause RequestPath::find_late_cause() const {
+  std::array<Duration, proto::LateCause_ARRAYSIZE> cause_times{};
+  cause_times[proto::LATE_CAUSE_DEVICE_QUEUE] = times.get_time(Stage::kServerQueue) + times.get_time(Stage::kDevice);
+  cause_times[proto::LATE_CAUSE_STORE] = times.get_time(Stage::kStore);
+  cause_times[proto::LATE_CAUSE_LINK] = times.get_time(Stage::kLink);
+  cause_times[proto::LATE_CAUSE_GATEWAY] = times.get_time(Stage::kGateway) + times.get_time(Stage::kBudget);
+  cause_times[proto::LATE_CAUSE_FAILOVER] = times.get_time(Stage::kFailover);
+  return static_cast<proto::LateCause>(std::ranges::max_element(cause_times) - cause_times.begin());
+}
+
+ServerId RequestPath::get_server(proto::LateCause cause) const {
+  if (cause == proto::LATE_CAUSE_GATEWAY) return {};
+  return cause == proto::LATE_CAUSE_FAILOVER ? late_server : replying_server;
 }
 
 void RequestTrace::finish_stage(Stage stage) {

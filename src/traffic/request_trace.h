@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "pool/slo.pb.h"
 #include "replication/wire.h"
 #include "runtime/scheduler.h"
 
@@ -28,6 +29,10 @@ struct RequestPath {
 
   // Sets the time of kGateway to what the other stages leave of `latency`.
   void set_latency(Duration latency);
+  // Returns the cause with the most time.
+  [[nodiscard]] proto::LateCause find_late_cause() const;
+  // Returns 0 if the cause has no known server.
+  [[nodiscard]] ServerId get_server(proto::LateCause cause) const;
 };
 
 // Divides the time of one piece of a request among the stages. No instant counts twice, even if quorum operations nest

@@ -1,10 +1,9 @@
 #include "traffic/traffic_meter.h"
 
 #include <bit>
-#include <cmath>
-#include <numeric>
 #include <utility>
 
+#include "pool/state/late_requests.h"
 #include "pool/state/slo_history.h"
 
 namespace fedpool::traffic {
@@ -23,7 +22,9 @@ void TrafficMeter::record_request(const RequestSample& sample, Duration target_p
     counts_.set_max_latency_us(std::max<uint64_t>(counts_.max_latency_us(), sample.latency / 1us));
     counts_.set_within_budget_count(counts_.within_budget_count() + 1);
     // The target is the latency of one I/O unit.
-    counts_.set_late_count(counts_.late_count() + (sample.latency > target_p99 * sample.io_units));
+    const bool is_late = sample.latency > target_p99 * sample.io_units;
+    counts_.set_late_count(counts_.late_count() + is_late);
+    if (is_late && sample.path != nullptr) record_late_request(*sample.path, sample.volume_id);
   }
   const auto exponent = static_cast<int>(std::bit_width<uint64_t>(sample.latency / 1us));
   const int count_index = std::clamp(exponent - pool::kFirstLatencyExponent, 0, pool::kLatencyBucketCount - 1);
@@ -33,9 +34,28 @@ void TrafficMeter::record_request(const RequestSample& sample, Duration target_p
 }
 
 void TrafficMeter::add_to_histogram(double io_units, Duration latency) {
-  const double unit_latency_us = to_seconds(latency) * 1e6 / std::max(1.0, io_units);
-  const auto bucket = static_cast<size_t>(std::log2(std::max(1.0, unit_latency_us)) * kBucketsPerOctave);
-  ++latency_histogram_[std::min(bucket, latency_histogram_.size() - 1)];
+  unit_latencies_.add_sample(to_seconds(latency) * 1e6 / std::max(1.0, io_units));
+}
+
+void TrafficMeter::record_late_request(const RequestPath& path, VolumeId volume_id) {
+  const proto::LateCause cause = path.find_late_cause();
+  add_late_count(cause, 1);
+  ++late_source_counts_[{cause, proto::LateSource::VOLUME, to_number(volume_id)}];
+  if (const ServerId server_id = path.get_server(cause); server_id != ServerId{})
+    ++late_source_counts_[{cause, proto::LateSource::SERVER, to_number(server_id)}];
+}
+
+void TrafficMeter::add_late_count(proto::LateCause cause, uint64_t count) {
+  auto& late_counts = *counts_.mutable_late_requests()->mutable_counts();
+  late_counts.Resize(std::max(late_counts.size(), cause + 1), 0);
+  late_counts[cause] += count;
+}
+
+void TrafficMeter::record_delayed_requests(uint64_t count) {
+  counts_.set_has_stalled(true);
+  counts_.set_within_budget_count(counts_.within_budget_count() + count);
+  counts_.set_late_count(counts_.late_count() + count);
+  add_late_count(proto::LATE_CAUSE_GATEWAY, count);
 }
 
 void TrafficMeter::record_overdue_request() {
@@ -49,13 +69,16 @@ void TrafficMeter::record_shard_units(uint32_t shard_index, double io_units) {
 }
 
 proto::ReportTrafficRequest TrafficMeter::take_report() {
-  const uint64_t request_count = std::reduce(latency_histogram_.begin(), latency_histogram_.end(), uint64_t{0});
-  size_t bucket_count = 0;
-  for (uint64_t included_count = 0; included_count * 100 < request_count * 99;) {
-    included_count += latency_histogram_[bucket_count++];
+  counts_.set_p99_us(std::exchange(unit_latencies_, {}).get_p99_us());
+  proto::LateRequests late;
+  for (const auto& [key, count] : std::exchange(late_source_counts_, {})) {
+    proto::LateSource& source = *late.add_sources();
+    source.set_cause(std::get<proto::LateCause>(key));
+    source.set_kind(std::get<proto::LateSource::Kind>(key));
+    source.set_id(std::get<uint64_t>(key));
+    source.set_count(count);
   }
-  if (request_count > 0) counts_.set_p99_us(std::exp2(static_cast<double>(bucket_count) / kBucketsPerOctave));
-  latency_histogram_ = {};
+  if (!late.sources().empty()) pool::add_late_requests(*counts_.mutable_late_requests(), late, pool::kMaxReportedSourceCount);
   for (uint32_t index = 0; index < units_by_shard_.size(); ++index) {
     if (units_by_shard_[index] > 0) (*counts_.mutable_shard_units())[index] = units_by_shard_[index];
   }

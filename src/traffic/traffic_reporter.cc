@@ -5,6 +5,8 @@
 
 #include "pool/manager/gateway_table.h"
 #include "pool/manager/traffic_monitor.h"
+#include "pool/state/late_requests.h"
+#include "pool/state/slo_history.h"
 
 namespace fedpool::traffic {
 namespace {
@@ -12,6 +14,7 @@ namespace {
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kMinReportInterval = 100ms;
 constexpr Duration kMinStall = 200ms;
+constexpr Duration kFlushTimeout = 2s;
 
 bool has_miss(const proto::ReportTrafficRequest& report) { return report.late_count() + report.error_count() > 0; }
 
@@ -24,10 +27,8 @@ void add_report_counts(proto::ReportTrafficRequest& report, const proto::ReportT
   report.set_error_count(report.error_count() + added.error_count());
   report.set_latency_sum_us(report.latency_sum_us() + added.latency_sum_us());
   report.set_has_stalled(report.has_stalled() || added.has_stalled());
-  auto& latency_counts = *report.mutable_latency_counts();
-  latency_counts.Resize(std::max(latency_counts.size(), added.latency_counts_size()), 0);
-  for (int index = 0; index < added.latency_counts_size(); ++index)
-    latency_counts[index] += added.latency_counts(index);
+  pool::add_counts(*report.mutable_latency_counts(), added.latency_counts(), pool::kLatencyBucketCount);
+  if (added.has_late_requests()) pool::add_late_requests(*report.mutable_late_requests(), added.late_requests(), pool::kMaxReportedSourceCount);
 }
 
 }  // namespace
@@ -46,6 +47,7 @@ TrafficReporter::TrafficReporter(Runtime& runtime, const rpc::RoundTripEstimator
 void TrafficReporter::record_request(const RequestSample& sample) {
   if (meter_.is_empty()) changed_.notify_all();
   meter_.record_request(sample, target_p99_);
+  if (sample.transferred_bytes > 0) usage_.record_request(sample.volume_id, sample.is_write, sample.transferred_bytes, sample.latency);
 }
 
 void TrafficReporter::record_overdue_request() {
@@ -76,7 +78,17 @@ void TrafficReporter::remove_connection(VolumeId volume_id) {
   if (--connection_counts_.at(volume_id) > 0) return;
   connection_counts_.erase(volume_id);
   detachment_sequence_ = sequence_ + 1;
+  flush_usage();
   request_prompt_report();
+}
+
+void TrafficReporter::flush_usage() {
+  flush_end_time_ = runtime_.get_time() + kFlushTimeout;
+  if (!usage_.is_recorded()) request_prompt_report();
+}
+
+Task<> TrafficReporter::wait_for_usage() {
+  while (is_flushing_usage()) co_await report_finished_.wait_until(flush_end_time_);
 }
 
 void TrafficReporter::request_prompt_report() {
@@ -87,10 +99,10 @@ void TrafficReporter::request_prompt_report() {
 Task<> TrafficReporter::run_reports() {
   // An empty report follows the last one with requests, so that the manager can tell idleness from a stall.
   while (true) {
-    const TimePoint idle_end_time = connection_counts_.empty() && undelivered_.empty() && unrecorded_.empty()
+    const TimePoint idle_end_time = connection_counts_.empty() && undelivered_.empty() && unrecorded_.empty() && usage_.is_recorded()
                                         ? TimePoint::max()
                                         : runtime_.get_time() + pool::kAttachmentReportInterval - kReportInterval;
-    while (!has_traffic_ && !is_report_urgent_ && meter_.is_empty() && blocking_grant_ids_.empty() &&
+    while (!has_traffic_ && !is_report_urgent_ && !is_flushing_usage() && meter_.is_empty() && blocking_grant_ids_.empty() &&
            (was_delivered_ || (connection_counts_.empty() && delivered_sequence_ >= detachment_sequence_))) {
       if (!co_await changed_.wait_until(idle_end_time)) break;
     }
@@ -108,7 +120,7 @@ Task<TimePoint> TrafficReporter::wait_for_interval_end() {
       runtime_.get_time() + round_trip_.extend_delay(kMinReportInterval, rpc::kTimeoutRoundTripCount);
   const TimePoint deadline = std::max(blocking_deadline, runtime_.get_time() + kReportInterval);
   while (!is_report_urgent_) {
-    if (!co_await changed_.wait_until(blocking_grant_ids_.empty() ? deadline : blocking_deadline)) break;
+    if (!co_await changed_.wait_until(blocking_grant_ids_.empty() && !is_flushing_usage() ? deadline : blocking_deadline)) break;
   }
   // Each report lists every attached volume, so a burst of attachments must share reports.
   if (is_report_urgent_) co_await sleep_for(runtime_, connection_counts_.size() * 20us);
@@ -117,6 +129,8 @@ Task<TimePoint> TrafficReporter::wait_for_interval_end() {
 }
 
 proto::ReportTrafficRequest TrafficReporter::take_report(Duration interval, Duration stall) {
+  // Requests wait in the clients and the sockets during a stall, where no latency is measured.
+  if (stall > std::max(kMinStall, target_p99_)) meter_.record_delayed_requests(std::llround(request_rate_ * to_seconds(stall - target_p99_)));
   proto::ReportTrafficRequest report = meter_.take_report();
   report.set_session_id(session_id_);
   report.set_sequence(++sequence_);
@@ -125,13 +139,7 @@ proto::ReportTrafficRequest TrafficReporter::take_report(Duration interval, Dura
     report.add_blocking_grant_ids(to_number(grant_id));
   for (const auto& [volume_id, count] : connection_counts_)
     (*report.mutable_connection_counts())[to_number(volume_id)] = count;
-  if (stall > std::max(kMinStall, target_p99_)) {
-    // Requests wait in the clients and the sockets during a stall, where no latency is measured.
-    const uint64_t delayed_count = std::llround(request_rate_ * to_seconds(stall - target_p99_));
-    report.set_has_stalled(true);
-    report.set_within_budget_count(report.within_budget_count() + delayed_count);
-    report.set_late_count(report.late_count() + delayed_count);
-  } else {
+  if (!report.has_stalled()) {
     request_rate_ =
         static_cast<double>(report.within_budget_count()) / to_seconds(std::max(interval, kMinReportInterval));
   }
@@ -145,7 +153,10 @@ Task<> TrafficReporter::deliver_report(proto::ReportTrafficRequest report) {
   proto::ReportTrafficRequest request = report;
   for (const UndeliveredReport& earlier : included)
     (*request.add_undelivered_reports() = earlier.report).set_age_us((now - earlier.end_time) / 1us);
+  if (const proto::UsageBatch* batch = was_delivered_ ? usage_.get_batch(now, is_flushing_usage()) : nullptr)
+    *request.mutable_usage() = *batch;
   const Receipt receipt = co_await send_report_(std::move(request));
+  if (receipt) usage_.confirm_batch(receipt->usage_sequence());
   was_delivered_ = receipt.has_value();
   finished_sequence_ = std::max(finished_sequence_, report.sequence());
   report_finished_.notify_all();

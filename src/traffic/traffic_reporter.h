@@ -10,6 +10,7 @@
 #include "runtime/condition.h"
 #include "runtime/runtime.h"
 #include "traffic/traffic_meter.h"
+#include "traffic/usage_meter.h"
 
 namespace fedpool::traffic {
 
@@ -38,6 +39,10 @@ class TrafficReporter {
   void remove_connection(VolumeId volume_id);
   // See Volume.
   Task<> wait_for_attachment_report();
+  // Sends the volumes' usage now instead of with the next batch.
+  void flush_usage();
+  // Returns once the pool's state has the usage, or the latest flush_usage() has timed out.
+  Task<> wait_for_usage();
 
  private:
   struct UndeliveredReport {
@@ -56,6 +61,7 @@ class TrafficReporter {
   Task<> deliver_report(proto::ReportTrafficRequest report);
   void add_undelivered_reports(std::deque<UndeliveredReport> reports);
   void request_prompt_report();
+  [[nodiscard]] bool is_flushing_usage() const { return !usage_.is_recorded() && runtime_.get_time() < flush_end_time_; }
 
   Runtime& runtime_;
   const rpc::RoundTripEstimator& round_trip_;
@@ -69,6 +75,8 @@ class TrafficReporter {
   uint64_t finished_sequence_ = 0;    // Of the latest report that has an outcome.
   Duration target_p99_{};
   TrafficMeter meter_;
+  UsageMeter usage_{session_id_};
+  TimePoint flush_end_time_ = TimePoint::min();
   double request_rate_ = 0;  // Within the budget, per second, in the previous report.
   std::set<GrantId> blocking_grant_ids_;
   std::map<VolumeId, uint32_t> connection_counts_;

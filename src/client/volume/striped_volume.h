@@ -29,6 +29,7 @@ class StripedVolume final : public Volume, public MapHolder {
     return pool_.get() == &pool && volume_id_ > volume_id && !is_map_lost_;
   }
   traffic::VolumeTraffic& get_traffic() { return traffic_; }
+  traffic::TrafficReporter& get_reporter() { return pool_->get_reporter(); }
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);
   bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision, bool has_new_locators) override;

@@ -180,6 +180,7 @@ void Manager::add_health(proto::PoolStatus& status, const ShardScan& scan) const
   if (context_.needs_recovery() || context_.state.get_phase() != proto::PoolHeader::ACTIVE) return;
   add_shard_health(status, context_.state, context_.observations, scan);
   const TrafficSummary traffic = traffic_.get_summary(context_.get_time());
+  if (traffic.late_count > 0) *status.mutable_late_requests() = traffic_.get_late_requests(context_.get_time());
   add_traffic(status, traffic);
   for (const auto& [gateway_name, duration] : gateways_.list_stalls(context_.get_time())) {
     add_reason(status, proto::POOL_STATE_DEGRADED,

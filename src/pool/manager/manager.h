@@ -16,6 +16,7 @@
 #include "pool/manager/slo_recorder.h"
 #include "pool/manager/target_progress.h"
 #include "pool/manager/traffic_monitor.h"
+#include "pool/manager/usage_recorder.h"
 #include "pool/recovery.pb.h"
 #include "pool/snapshots/snapshot_manager.h"
 #include "pool/state/catalog_commands.h"
@@ -53,6 +54,7 @@ class Manager {
   ResponseTask<proto::DeletePoolRequest> handle_request(proto::DeletePoolRequest request);
   ResponseTask<proto::DeleteVolumeRequest> handle_request(proto::DeleteVolumeRequest request);
   ResponseTask<proto::ListAttachmentsRequest> handle_request(proto::ListAttachmentsRequest request);
+  ResponseTask<proto::GetUsageRequest> handle_request(proto::GetUsageRequest request) { return usage_.get_usage(std::move(request)); }
   ResponseTask<proto::RelayTrafficRequest> handle_request(proto::RelayTrafficRequest request);
   ResponseTask<proto::ReportQuorumReturnRequest> handle_request(proto::ReportQuorumReturnRequest request);
   ResponseTask<proto::ResolveNamesRequest> handle_request(proto::ResolveNamesRequest request);
@@ -142,6 +144,7 @@ class Manager {
   Condition attachments_changed_{context_.server.runtime};
   TimePoint attachments_known_time_;  // By then, every gateway with an attachment has reported to this manager.
   SloRecorder slo_{context_.state.get_snapshot().slo()};
+  UsageRecorder usage_{context_};
   TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_silent_majority_ = false;
   bool has_unpolled_writes_ = false;

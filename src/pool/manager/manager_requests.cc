@@ -139,8 +139,9 @@ ResponseTask<proto::ListAttachmentsRequest> Manager::handle_request(proto::ListA
   proto::ListAttachmentsRequest::Response response;
   update_silent_majority();
   const bool may_omit_attachments = has_silent_majority_ || gateways_.has_unknown_attachments();
-  if (const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name())) {
-    const auto attachments = gateways_.list_attachments(context_.get_time(), VolumeId{volume->volume_id()});
+  const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name());
+  if (volume != nullptr || request.volume_name().empty()) {
+    const auto attachments = gateways_.list_attachments(context_.get_time(), volume != nullptr ? std::optional(VolumeId{volume->volume_id()}) : std::nullopt);
     response.mutable_attachments()->Add(attachments.begin(), attachments.end());
   }
   // A known attachment is worth more than an unknown list.

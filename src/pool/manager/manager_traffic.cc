@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "pool/manager/change_confirmation.h"
 #include "pool/manager/manager.h"
+#include "pool/state/late_requests.h"
 #include "pool/state/shard_plan.h"
 
 namespace fedpool::pool {
@@ -72,6 +73,42 @@ uint32_t find_miss_causes(const ManagerContext& context, const proto::ReportTraf
     }
   }
   return std::ranges::any_of(context.state.get_shards(), is_moving) ? causes | proto::MISS_CAUSE_MOVE : causes;
+}
+
+// Replaces the identifiers of a report by names, and adds its gateway.
+proto::LateRequests name_late_sources(const ManagerContext& context, const proto::LateRequests& reported,
+                                      const std::string& gateway_name) {
+  proto::LateRequests named;
+  if (reported.counts().empty()) return named;
+  *named.mutable_counts() = reported.counts();
+  const auto add_source = [&](proto::LateCause cause, proto::LateSource::Kind kind, const std::string& name, uint64_t count) {
+    proto::LateSource& source = *named.add_sources();
+    source.set_cause(cause);
+    source.set_kind(kind);
+    source.set_name(name);
+    source.set_count(count);
+  };
+  const auto& members = context.observations.members;
+  uint64_t anonymous_count = get_late_count(reported.counts(), proto::LATE_CAUSE_FAILOVER);
+  for (const proto::LateSource& source : reported.sources()) {
+    if (source.kind() == proto::LateSource::VOLUME) {
+      const proto::VolumeLayout* volume = context.state.find_volume(VolumeId{static_cast<uint32_t>(source.id())});
+      if (volume != nullptr) add_source(source.cause(), source.kind(), volume->name(), source.count());
+    } else if (const auto member = members.find(ServerId{source.id()}); member != members.end()) {
+      add_source(source.cause(), proto::LateSource::SERVER, member->second.peer.server.name(), source.count());
+      if (source.cause() == proto::LATE_CAUSE_FAILOVER) anonymous_count -= std::min(anonymous_count, source.count());
+    }
+  }
+  // A request that waits for a quorum to return has asked no server.
+  for (const auto& [server_id, member] : members) {
+    if (anonymous_count > 0 && member.is_silent())
+      add_source(proto::LATE_CAUSE_FAILOVER, proto::LateSource::SERVER, member.peer.server.name(), anonymous_count);
+  }
+  for (const proto::LateCause cause : list_late_causes(reported))
+    add_source(cause, proto::LateSource::GATEWAY, gateway_name, reported.counts(cause));
+  proto::LateRequests late;
+  add_late_requests(late, named, kMaxReportedSourceCount);
+  return late;
 }
 
 }  // namespace
@@ -229,9 +266,10 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
   if (gateways_.update_attachments(now, session, link)) attachments_changed_.notify_all();
   for (const proto::ReportTrafficRequest* added : gateways_.add_report(report)) {
     const Duration age = std::chrono::microseconds(std::min(added->age_us(), kMaxReportAgeUs));
+    const proto::LateRequests late = name_late_sources(context_, added->late_requests(), session.gateway_name());
     slo_.add_report(*added, context_.server.runtime.get_wall_time().time_since_epoch() - age,
-                    find_miss_causes(context_, *added));
-    if (added == &report) traffic_.add_report(now, report, context_.state.get_shards().size());
+                    find_miss_causes(context_, *added), late);
+    if (added == &report) traffic_.add_report(now, report, context_.state.get_shards().size(), late);
   }
   // The predecessor's late requests are unknown, but would have counted together with these.
   if (has_inherited_latency_miss() && report.late_count() > report.within_budget_count() / 2)
@@ -247,6 +285,7 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
       context_.server.runtime.get_wall_time().time_since_epoch() - get_end_time(context_.state.get_snapshot().slo());
   proto::ReportTrafficRequest::Response response;
   response.set_unrecorded_us(std::clamp<int64_t>(unrecorded_time / 1us, 0, kMaxReportAgeUs));
+  if (report.has_usage()) response.set_usage_sequence(usage_.add_batch(report.usage()));
   response.set_term(context_.log.get_stamp().term());
   for (const auto& [server_id, member] : context_.observations.members) {
     if (member.write_surcharge &&

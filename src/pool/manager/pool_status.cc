@@ -10,6 +10,7 @@
 #include "base/quantity.h"
 #include "pool/manager/corruption_status.h"
 #include "pool/reconciler/shard_availability.h"
+#include "pool/state/late_requests.h"
 #include "replication/member_identity.h"
 #include "replication/volume_layout.h"
 
@@ -19,6 +20,8 @@ namespace {
 constexpr int kMaxListedMoveCount = 32;
 constexpr size_t kMaxListedNameCount = 4;
 constexpr uint32_t kCrashLoopRestartCount = 3;
+// By proto::LateCause.
+constexpr auto kLateRemedies = std::to_array<const char*>({"look for a slow or oversold disk", "look for a nearly full disk", "look for a busy network or host", "check the CPU of the gateway's host", "look for failing servers, or a volume on several gateways"});
 
 using NameSet = std::set<std::string>;
 
@@ -427,11 +430,13 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
     status.add_warnings(fmt::format("{} failed in the last {}", format_count(traffic.error_count, "request"), window));
   }
   if (!traffic.has_missed_p99()) return;
+  const std::vector<proto::LateCause> causes = list_late_causes(status.late_requests());
+  const std::string explanation = causes.empty() ? "they still wait for a quorum, a slow disk or a slow network"
+      : fmt::format("{}; {}", describe_late_cause(status.late_requests(), causes.front()), kLateRemedies[causes.front()]);
   add_reason(status, proto::POOL_STATE_DEGRADED,
-             fmt::format("the p99 is missed: {} of {} requests within the budget took over {} in the last {}; look for "
-                         "a slow or nearly full disk, a slow network or gateway host, or raise --p99",
+             fmt::format("the p99 is missed: {} of {} requests within the budget took over {} in the last {}: {}, or raise --p99",
                          format_count(traffic.late_count), format_count(traffic.within_budget_count),
-                         format_duration(status.target().p99_us() * 1us), window));
+                         format_duration(status.target().p99_us() * 1us), window, explanation));
 }
 
 std::string get_evacuation_blocked_reason(const ReplicatedState& state, const Observations& observations,

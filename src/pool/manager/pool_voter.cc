@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "pool/manager/pool_status.h"
+#include "pool/state/slo_history.h"
 
 namespace fedpool::pool {
 namespace {
@@ -54,6 +55,7 @@ proto::PoolSnapshot PoolVoter::parse_snapshot(std::string_view snapshot) const {
 std::string PoolVoter::save_minimal_snapshot() const {
   proto::PoolSnapshot snapshot = state_.get_snapshot();
   snapshot.mutable_events()->DeleteSubrange(0, std::max(0, snapshot.events_size() - kMinEventCount));
+  if (snapshot.has_slo()) trim_late_sources(*snapshot.mutable_slo(), 0);
   return snapshot.SerializeAsString();
 }
 

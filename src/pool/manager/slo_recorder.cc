@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "pool/manager/traffic_monitor.h"
+#include "pool/state/late_requests.h"
 
 namespace fedpool::pool {
 namespace {
@@ -30,7 +31,7 @@ proto::SloTotals make_totals(const proto::ReportTrafficRequest& report) {
 SloRecorder::SloRecorder(const proto::SloHistory& recorded)
     : first_open_index_(get_end_time(recorded) / kSloWindow), first_own_index_(first_open_index_) {}
 
-void SloRecorder::add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes) {
+void SloRecorder::add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes, const proto::LateRequests& late) {
   if (!has_requests(report)) return;
   const Duration interval = to_duration(report.interval_us());
   const Duration start_time = end_time - interval;
@@ -40,6 +41,8 @@ void SloRecorder::add_report(const proto::ReportTrafficRequest& report, Duration
     const double share = to_seconds(overlap) / to_seconds(interval);
     Window& window = windows_[std::max(index, first_open_index_)];
     if (end_time <= (index + 1) * kSloWindow) add_slo_totals(window.totals, make_totals(report));
+    if (index == (end_time - interval / 2) / kSloWindow && !late.counts().empty())
+      add_late_requests(window.late_requests, late, kMaxReportedSourceCount);
     window.request_count += share * static_cast<double>(report.within_budget_count());
     window.late_count += share * static_cast<double>(report.late_count());
     window.has_error |= report.error_count() > 0;
@@ -80,6 +83,9 @@ proto::SloHistory SloRecorder::take_windows(Duration time) {
     } else {
       period.set_met_count(1);
     }
+    if (!window.late_requests.counts().empty())
+      add_late_requests(*period.mutable_late_requests(), window.late_requests, period.missed_count() > 0 ? kMaxShownSourceCount : 0);
+    *window.totals.mutable_late_counts() = window.late_requests.counts();
     window.totals.set_met_count(period.met_count());
     window.totals.set_missed_count(period.missed_count());
     add_slo_totals(*history.mutable_totals(), window.totals);

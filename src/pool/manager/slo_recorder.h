@@ -14,7 +14,8 @@ class SloRecorder {
   explicit SloRecorder(const proto::SloHistory& recorded);
 
   // The report's interval ended at `end_time`. `causes` applies if one of its windows is missed.
-  void add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes);
+  // `late` replaces its late_requests.
+  void add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes, const proto::LateRequests& late = {});
   // Makes each window between the two times a missed one.
   void add_gateway_outage(Duration start_time, Duration end_time);
   // Returns the windows that ended by `time`, with the requests of the reports that ended in them.
@@ -27,6 +28,7 @@ class SloRecorder {
     bool has_error = false;
     uint32_t causes = 0;
     proto::SloTotals totals;
+    proto::LateRequests late_requests;
   };
 
   std::map<int64_t, Window> windows_;  // By start time / kSloWindow.

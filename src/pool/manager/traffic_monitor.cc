@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "pool/state/late_requests.h"
+
 namespace fedpool::pool {
 namespace {
 
@@ -38,12 +40,12 @@ bool TrafficSummary::has_recurring_errors() const {
 bool TrafficMonitor::set_target_p99(TimePoint now, uint64_t p99_us) {
   const uint64_t previous_us = std::exchange(target_p99_us_, p99_us);
   if (previous_us == 0 || p99_us <= previous_us) return false;
-  for (Sample& sample : counts_by_second_) sample.traffic.late_count = sample.traffic.within_budget_count = 0;
+  for (Sample& sample : counts_by_second_) {sample.traffic.late_count = sample.traffic.within_budget_count = 0; sample.late_requests.Clear();}
   raise_time_ = now;
   return true;
 }
 
-void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count) {
+void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count, const proto::LateRequests& late) {
   std::erase_if(rates_by_gateway_, [&](const auto& entry) { return now > entry.second.time + kRateLifetime; });
   GatewayRate& rate = rates_by_gateway_.try_emplace(report.gateway_id(), GatewayRate{{now}}).first->second;
   rate.pending_units += report.read_units() + report.write_units();
@@ -60,8 +62,10 @@ void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest
   TrafficSummary& counts = counts_by_second_.back().traffic;
   counts.within_budget_count += report.within_budget_count();
   // A gateway learns of a raise only from the response to a report.
-  if (now > raise_time_ + kRateLifetime || report.max_latency_us() > target_p99_us_)
+  if (now > raise_time_ + kRateLifetime || report.max_latency_us() > target_p99_us_) {
     counts.late_count += report.late_count();
+    if (!late.counts().empty()) add_late_requests(counts_by_second_.back().late_requests, late, kMaxReportedSourceCount);
+  }
   counts.error_count += report.error_count();
   if (report.read_count() + report.write_count() > report.error_count()) {
     timeout_time_.reset();
@@ -85,7 +89,7 @@ TrafficMonitor::Sample TrafficMonitor::sum_counts(TimePoint start_time,
     period_time = sum.time;
     ++period_count;
   };
-  for (const auto& [time, counts] : std::views::reverse(counts_by_second_)) {
+  for (const auto& [time, counts, late_requests] : std::views::reverse(counts_by_second_)) {
     if (time < start_time || is_complete(sum.traffic)) break;
     sum.time = time;
     sum.traffic.within_budget_count += counts.within_budget_count;
@@ -106,6 +110,18 @@ TrafficSummary TrafficMonitor::get_summary(TimePoint now) const {
     summary.p99_us = std::max(summary.p99_us, sample.traffic.p99_us);
   }
   return summary;
+}
+
+proto::LateRequests TrafficMonitor::get_late_requests(TimePoint now) const {
+  proto::LateRequests all;
+  for (const Sample& sample : counts_by_second_) {
+    if (sample.time < now - kLatencyWindow) continue;
+    add_counts(*all.mutable_counts(), sample.late_requests.counts(), proto::LateCause_ARRAYSIZE);
+    all.mutable_sources()->MergeFrom(sample.late_requests.sources());
+  }
+  proto::LateRequests late;
+  add_late_requests(late, all, kMaxShownSourceCount);
+  return late;
 }
 
 TimePoint TrafficMonitor::get_miss_end_time() const {

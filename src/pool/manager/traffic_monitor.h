@@ -44,7 +44,10 @@ class TrafficMonitor {
  public:
   // A raise discards the late counts, which refer to the former target. Returns whether this is one.
   bool set_target_p99(TimePoint now, uint64_t p99_us);
-  void add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count);
+  // `late` replaces the report's late_requests.
+  void add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count, const proto::LateRequests& late = {});
+  // Covers the last kLatencyWindow.
+  [[nodiscard]] proto::LateRequests get_late_requests(TimePoint now) const;
   [[nodiscard]] TrafficSummary get_summary(TimePoint now) const;
   // Returns until when the summary can show a missed p99 if no further request is late, or TimePoint::min().
   [[nodiscard]] TimePoint get_miss_end_time() const;
@@ -57,6 +60,7 @@ class TrafficMonitor {
   struct Sample {
     TimePoint time;
     TrafficSummary traffic;
+    proto::LateRequests late_requests;
   };
 
   struct GatewayRate : Sample {

@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "market/demand.h"
 #include "pool/state/slo_history.h"
+#include "pool/state/usage.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/stored_config.h"
 #include "replication/volume_layout.h"
@@ -102,6 +103,7 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
     if (stored != sessions.end()) sessions.erase(stored);
     if (!session.connection_counts().empty()) *sessions.Add() = session;
   }
+  apply_usage(snapshot_, command);
   append_events(command);
   if (command.has_slo()) append_slo_history(*snapshot_.mutable_slo(), command.slo());
   add_counters(*snapshot_.mutable_counters(), command.counters());

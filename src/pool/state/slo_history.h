@@ -22,6 +22,9 @@ void add_slo_totals(proto::SloTotals& totals, const proto::SloTotals& added);
 // Beyond kMaxSloPeriodCount, merges the adjacent periods that are shortest for their age. No window is dropped.
 void append_slo_history(proto::SloHistory& history, const proto::SloHistory& added);
 
+// Keeps the names of servers, gateways and volumes only in the latest periods that fit in `max_bytes`.
+void trim_late_sources(proto::SloHistory& history, size_t max_bytes);
+
 // Extends `period` by the later `added`.
 void merge_slo_period(proto::SloPeriod& period, const proto::SloPeriod& added);
 

@@ -40,7 +40,7 @@ std::vector<VolumeInfo> make_volume_infos(const auto& pool) {
   std::vector<VolumeInfo> infos;
   infos.reserve(pool.volumes_size());
   for (const auto& volume : pool.volumes()) infos.push_back(make_volume_info(pool, volume));
-  std::ranges::sort(infos);
+  std::ranges::sort(infos, std::less());
   return infos;
 }
 
@@ -236,7 +236,7 @@ Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_na
                                                              std::string* warning) {
   if (change.ByteSizeLong() == 0) {
     co_return absl::InvalidArgumentError(
-        "nothing to change: give the capacity, IOPS, p99, copies, write percentage, request size or a limit");
+        "nothing to change: give the capacity, IOPS, p99, copies, write percentage, request size, a limit or a label");
   }
   change.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   const auto response = co_await call_manager(pool_name, change, warning);
@@ -316,9 +316,9 @@ Task<Result<SloReport>> AdminClient::get_slo_report(std::string pool_name, Durat
 }
 
 Task<Result<VolumeDetails>> AdminClient::get_volume_details(std::string pool_name, std::string volume_name) {
-  const Result<proto::PoolLayout> layout = co_await fetch_volume_layout(pool_name, volume_name);
+  const Result<proto::PoolLayout> layout = co_await fetch_volume_layout(pool_name, volume_name, /*has_shards=*/true);
   if (!layout.ok()) co_return layout.status();
-  VolumeDetails details{make_volume_info(*layout, layout->volumes(0)),
+  VolumeDetails details{(co_await fetch_usage(*layout)).front(),
                         replication::list_volume_shards(layout->volumes(0)).size()};
   proto::ListAttachmentsRequest request;
   request.set_volume_name(details.volume.volume_name);
@@ -353,16 +353,22 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
     co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with {}", pool_name, volume_name,
                                                    pool::format_limits(volume->max_iops, volume->max_bandwidth)));
   }
-  if (volume->size_bytes == round_up(size_bytes, kBlockBytes)) co_return CreateOutcome::kAlreadyExists;
+  if (volume->size_bytes == round_up(size_bytes, kBlockBytes)) {
+    FEDPOOL_CO_RETURN_IF_ERROR(pool::check_label_conflicts(volume->labels, settings.labels()));
+    if (!settings.labels().empty())
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await set_volume(pool_name, volume_name, settings, warning));
+    co_return CreateOutcome::kAlreadyExists;
+  }
   co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with another size ({})", pool_name,
                                                  volume_name, format_size(volume->size_bytes)));
 }
 
-Task<Result<proto::PoolLayout>> AdminClient::fetch_volume_layout(std::string pool_name, std::string volume_name) {
+Task<Result<proto::PoolLayout>> AdminClient::fetch_volume_layout(std::string pool_name, std::string volume_name,
+                                                                 bool has_shards) {
   const auto [name, unique_id] = split_unique_id(volume_name);
   proto::LayoutSelection selection;
   selection.add_volume_names(name);
-  selection.set_omits_shards(true);
+  selection.set_omits_shards(!has_shards);
   Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
   if (!layout.ok()) co_return layout;
   for (const proto::VolumeLayout& volume : layout->volumes()) {
@@ -441,7 +447,7 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
       listing.status.Update(volumes.status());
     }
   });
-  std::ranges::sort(listing.volumes);
+  std::ranges::sort(listing.volumes, std::less());
   if (omitted_count > 0) {
     listing.status = absl::UnavailableError(
         fmt::format("the list omits {} of {} pools: {}", omitted_count, pools->size(), get_message(listing.status)));

@@ -12,6 +12,7 @@
 #include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
 #include "pool/recovery.pb.h"
+#include "pool/state/labels.h"
 #include "rpc/cluster_secret.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
@@ -36,19 +37,29 @@ struct VolumeInfo {
   std::string export_name;  // The form that is never reused. Empty if the source lacks the volume's identifier.
   uint64_t max_iops = 0;    // Both as in the VolumeLayout.
   uint64_t max_bandwidth = 0;
+  pool::LabelList labels;
 
-  auto operator<=>(const VolumeInfo&) const = default;
+  // By pool name and volume name.
+  bool operator<(const VolumeInfo& other) const {
+    return std::tie(pool_name, volume_name) < std::tie(other.pool_name, other.volume_name);
+  }
 };
 
 // Takes a PoolLayout or a PoolStatus, and one of its volumes.
 VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
   const ExportName name{pool.name(), volume.name(),
                         make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
-  return {pool.name(), volume.name(), volume.size_bytes(), name.to_string(), volume.max_iops(), volume.max_bandwidth()};
+  return {pool.name(),       volume.name(),          volume.size_bytes(), name.to_string(),
+          volume.max_iops(), volume.max_bandwidth(), volume.labels()};
 }
 
-struct VolumeDetails {
+struct VolumeUsage {
   VolumeInfo volume;
+  std::optional<uint64_t> used_bytes;          // Absent if a shard has no current replica that answers.
+  std::optional<proto::VolumeUsage> requests;  // Absent while no manager answers.
+};
+
+struct VolumeDetails : VolumeUsage {
   size_t shard_count = 0;                                     // Over how many shards it is striped.
   std::optional<std::vector<proto::Attachment>> attachments;  // Absent while no manager knows them.
 };
@@ -68,6 +79,7 @@ struct PoolCreationOptions {
   bool is_dry_run = false;
   // Refuses a pool that takes the headroom for the loss of a rack. Concurrent creations do not see each other.
   bool requires_headroom = false;
+  pool::LabelList labels;
 };
 
 struct PoolCreation {
@@ -75,6 +87,29 @@ struct PoolCreation {
   std::string warning;                       // Empty if there is none.
   std::optional<uint64_t> fitting_count;     // After a dry run, an estimate of how many such pools fit.
   uint64_t fitting_count_with_headroom = 0;  // How many of those leave the headroom for the loss of a rack.
+};
+
+struct TargetAssessment {
+  proto::PoolTarget target;
+  std::string warning;  // Empty if there is none.
+};
+
+// What a drain would move.
+struct DrainAssessment {
+  std::vector<std::string> server_names;
+  std::set<std::string> pool_names;
+  uint64_t grant_count = 0;
+  uint64_t used_bytes = 0;
+  std::vector<std::string> shortfalls;  // What the other servers lack for that, by the sums of their racks.
+  std::string warning;                  // Empty if there is none.
+};
+
+struct GatewayInfo {
+  std::string name;
+  std::string host;
+  uint64_t contact_age_ms = 0;
+  uint64_t connection_count = 0;
+  std::set<std::string> pool_names;  // Of its attached volumes.
 };
 
 struct GatewayCredential {
@@ -126,6 +161,8 @@ class AdminClient {
   // Skips the silent servers of a rack, and changes nothing if a name is not found. Returns the changed servers.
   Task<Result<std::vector<proto::ServerRef>>> set_drains(ServerSelection selection, bool is_draining);
   Task<Result<DrainStatus>> get_drain_status(proto::ServerRef server);
+  // Fails as set_drains() would, and changes nothing.
+  Task<Result<DrainAssessment>> assess_drain(ServerSelection selection);
   // Returns a line "POOL: EFFECT" for each pool that would lose reads or writes without these servers, or cannot tell.
   Task<Result<std::vector<std::string>>> check_maintenance(ServerSelection selection);
   // For `duration`, pools do not replace the replicas of these servers unless writes need that. 0 cancels it.
@@ -159,6 +196,9 @@ class AdminClient {
   // Like set_pool_target(), but fails with kResourceExhausted if the change takes the IOPS for the loss of a rack.
   Task<Result<proto::PoolTarget>> assess_and_set_pool_target(std::string pool_name, TargetChange change,
                                                              std::string* warning = nullptr);
+  // Fails as that would, or with kResourceExhausted if the servers would not grant what the change adds. Changes
+  // nothing.
+  Task<Result<TargetAssessment>> assess_pool_target(std::string pool_name, TargetChange change);
   // Deletes the volumes too. Unless `is_forced`, fails with kFailedPrecondition while one is attached, as
   // delete_volume() does.
   Task<Status> delete_pool(std::string pool_name, bool is_forced = false, std::string* warning = nullptr);
@@ -186,6 +226,7 @@ class AdminClient {
   Task<Result<VolumeInfo>> get_volume(std::string pool_name, std::string volume_name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);
   Task<Result<VolumeListing>> list_all_volumes();
+  Task<Result<std::vector<VolumeUsage>>> list_volume_usage(std::string pool_name);
 
   // The identity of a credential is "POOL+LABEL". Issuing it again returns the same key.
   Task<Result<proto::PoolCredential>> issue_credential(std::string pool_name, std::string label,
@@ -194,6 +235,8 @@ class AdminClient {
   // Returns the labels.
   Task<Result<std::vector<std::string>>> list_credentials(std::string pool_name);
 
+  // Returns those that have contacted a running server within 30 s, or have an attached volume.
+  Task<Result<std::vector<GatewayInfo>>> list_gateways();
   // Readmits a revoked name; its earlier credentials stay invalid. `secret` must be the cluster secret.
   Task<Result<GatewayCredential>> issue_gateway_credential(std::string gateway_name, rpc::ClusterSecret secret);
   // Returns once every server that answers has closed the gateway's links, and refuses new ones.
@@ -211,13 +254,20 @@ class AdminClient {
   template <typename Request>
   Task<Result<typename Request::Response>> call_voter(std::string pool_name, Request request);
   Task<Status> set_drain(proto::ServerRef server, bool is_draining);
+  Task<Result<std::vector<proto::ServerRef>>> select_drained_servers(ServerSelection selection, bool is_draining);
+  // Covers the volumes of `layout`, which must have its shards.
+  Task<std::vector<VolumeUsage>> fetch_usage(const proto::PoolLayout& layout);
+  Task<Status> check_target_change(std::string pool_name, TargetChange change);
+  // Fails with kAlreadyExists if one of them has another value.
+  Task<Status> add_pool_labels(std::string pool_name, pool::LabelList labels);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers, bool skips_recovered_disks);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   Task<Result<std::vector<proto::PoolStatus>>> fetch_pools(PoolDetail detail,
                                                            Task<Result<std::vector<proto::PoolRef>>> listing);
   // Fails with kNotFound also while the directory still lists a pool that is being deleted.
   // The layout has this volume and no other.
-  Task<Result<proto::PoolLayout>> fetch_volume_layout(std::string pool_name, std::string volume_name);
+  Task<Result<proto::PoolLayout>> fetch_volume_layout(std::string pool_name, std::string volume_name,
+                                                      bool has_shards = false);
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection);
   Task<Result<std::vector<std::string>>> list_outage_effects(const std::vector<proto::ServerRecord>& servers,
                                                              std::set<uint64_t> server_ids);

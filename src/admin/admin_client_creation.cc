@@ -7,6 +7,7 @@
 #include "admin/admin_client.h"
 #include "admin/fleet_summary.h"
 #include "admin/pool_fit.h"
+#include "base/quantity.h"
 #include "membership/server_record.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/state/validation.h"
@@ -34,6 +35,22 @@ uint64_t find_max_count(uint64_t limit, const std::function<bool(uint64_t)>& is_
   return std::partition_point(counts.begin(), counts.end(), is_permitted) - counts.begin();
 }
 
+// Returns a target that needs what `target` needs beyond `held`, or nullopt if that is nothing.
+std::optional<proto::PoolTarget> make_addition(const proto::PoolTarget& held, proto::PoolTarget target,
+                                               double write_surcharge) {
+  const uint64_t held_bytes = held.capacity_bytes() * held.copies() / target.copies();
+  const double held_iops = static_cast<double>(target.iops()) * shaper::compute_target_iops(held, write_surcharge) /
+                           shaper::compute_target_iops(target, write_surcharge);
+  const double added_iops = std::round(static_cast<double>(target.iops()) - held_iops);
+  if (target.capacity_bytes() <= held_bytes && added_iops <= 0 && target.p99_us() >= held.p99_us() &&
+      target.copies() <= held.copies()) {
+    return std::nullopt;
+  }
+  target.set_capacity_bytes(std::max(target.capacity_bytes(), held_bytes + kMiB) - held_bytes);
+  target.set_iops(std::max(1.0, added_iops));
+  return target;
+}
+
 // Returns a warning if a new pool takes headroom that the loss of a rack would need, or an empty string.
 std::string check_rack_headroom(std::vector<proto::RackSummary> racks, const proto::PoolTarget& target) {
   ClusterStatus status{std::move(racks)};
@@ -58,6 +75,8 @@ Task<Result<std::vector<proto::RackSummary>>> AdminClient::list_recent_racks() {
 
 Task<Result<PoolCreation>> AdminClient::create_and_assess_pool(std::string pool_name, proto::PoolTarget target,
                                                                PoolCreationOptions options) {
+  pool::LabelList labels;
+  FEDPOOL_CO_RETURN_IF_ERROR(pool::merge_labels(labels, options.labels));
   const Result<std::vector<proto::RackSummary>> racks = co_await list_recent_racks();
   if (!racks.ok()) co_return racks.status();
   const std::string warning = check_rack_headroom(*racks, target);
@@ -72,6 +91,8 @@ Task<Result<PoolCreation>> AdminClient::create_and_assess_pool(std::string pool_
     co_return absl::ResourceExhaustedError(fmt::format("{}. Also, {}", get_message(outcome.status()), refusal));
   if (!outcome.ok()) co_return outcome.status();
   creation.outcome = *outcome;
+  if (*outcome != CreateOutcome::kWouldFit && !options.is_dry_run)
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await add_pool_labels(pool_name, std::move(labels)));
   if (*outcome == CreateOutcome::kAlreadyExists) co_return creation;
   if (!refusal.empty()) co_return absl::ResourceExhaustedError(refusal);
   creation.warning += (creation.warning.empty() || warning.empty() ? "" : "; ") + warning;
@@ -87,8 +108,17 @@ Task<Result<PoolCreation>> AdminClient::create_and_assess_pool(std::string pool_
   co_return creation;
 }
 
-Task<Result<proto::PoolTarget>> AdminClient::assess_and_set_pool_target(std::string pool_name, TargetChange change,
-                                                                        std::string* warning) {
+Task<Status> AdminClient::add_pool_labels(std::string pool_name, pool::LabelList labels) {
+  if (labels.empty()) co_return absl::OkStatus();
+  const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
+  FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(pool::check_label_conflicts(pool->labels(), labels));
+  TargetChange change;
+  *change.mutable_labels() = std::move(labels);
+  co_return (co_await set_pool_target(std::move(pool_name), std::move(change))).status();
+}
+
+Task<Status> AdminClient::check_target_change(std::string pool_name, TargetChange change) {
   if (change.has_iops() || change.has_copies() || change.has_write_percent() || change.has_request_bytes()) {
     const Result<std::vector<proto::RackSummary>> racks = co_await list_recent_racks();
     if (!racks.ok()) co_return racks.status();
@@ -101,7 +131,38 @@ Task<Result<proto::PoolTarget>> AdminClient::assess_and_set_pool_target(std::str
         co_return absl::ResourceExhaustedError(refusal);
     }
   }
+  co_return absl::OkStatus();
+}
+
+Task<Result<proto::PoolTarget>> AdminClient::assess_and_set_pool_target(std::string pool_name, TargetChange change,
+                                                                        std::string* warning) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await check_target_change(pool_name, change));
   co_return co_await set_pool_target(std::move(pool_name), std::move(change), warning);
+}
+
+Task<Result<TargetAssessment>> AdminClient::assess_pool_target(std::string pool_name, TargetChange change) {
+  change.set_is_dry_run(change.ByteSizeLong() > 0);
+  const Result<proto::PoolTarget> target = co_await assess_and_set_pool_target(pool_name, change);
+  FEDPOOL_CO_RETURN_IF_ERROR(target.status());
+  const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
+  FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
+  const Result<std::vector<proto::RackSummary>> racks = co_await list_recent_racks();
+  FEDPOOL_CO_RETURN_IF_ERROR(racks.status());
+  const auto addition = make_addition(get_granted_target(*pool), *target, sum_racks(*racks).write_surcharge());
+  if (!addition) co_return TargetAssessment{*target};
+  proto::CreatePoolRequest request;
+  request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
+  request.set_name(pool_name);
+  *request.mutable_target() = *addition;
+  request.set_is_dry_run(true);
+  const Status status = co_await send_pool_creation(request, nullptr);
+  if (absl::IsResourceExhausted(status)) {
+    co_return absl::ResourceExhaustedError(
+        fmt::format("the pool would be degraded, because the change adds as much as a pool of {} and {} IOPS: {}",
+                    format_size(addition->capacity_bytes()), format_count(addition->iops()), get_message(status)));
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  co_return TargetAssessment{*target, check_rack_headroom(*racks, *addition)};
 }
 
 Task<Result<uint64_t>> AdminClient::count_fitting_pools(proto::PoolTarget target) {

@@ -96,7 +96,8 @@ Task<Result<DrainStatus>> AdminClient::get_drain_status(proto::ServerRef server)
   return resolver_.get_drain_status(std::move(server));
 }
 
-Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelection selection, bool is_draining) {
+Task<Result<std::vector<proto::ServerRef>>> AdminClient::select_drained_servers(ServerSelection selection,
+                                                                                bool is_draining) {
   std::vector<proto::ServerRef> servers;
   const auto add_server = [&](const proto::ServerRef& server) {
     if (std::ranges::count(servers, server.server_id(), &proto::ServerRef::server_id) == 0) servers.push_back(server);
@@ -136,9 +137,53 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelect
     if (servers.empty())
       co_return absl::UnavailableError(fmt::format("no server of {} answers", selection.describe_group()));
   }
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(
-      runtime_, servers.size(), servers.size(), [&](size_t index) { return set_drain(servers[index], is_draining); }));
   co_return servers;
+}
+
+Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelection selection, bool is_draining) {
+  const Result<std::vector<proto::ServerRef>> servers =
+      co_await select_drained_servers(std::move(selection), is_draining);
+  FEDPOOL_CO_RETURN_IF_ERROR(servers.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(runtime_, servers->size(), servers->size(), [&](size_t index) {
+    return set_drain((*servers)[index], is_draining);
+  }));
+  co_return servers;
+}
+
+Task<Result<DrainAssessment>> AdminClient::assess_drain(ServerSelection selection) {
+  const Result<std::vector<proto::ServerRef>> selected = co_await select_drained_servers(std::move(selection), true);
+  FEDPOOL_CO_RETURN_IF_ERROR(selected.status());
+  DrainAssessment assessment;
+  std::set<uint64_t> server_ids;
+  for (const proto::ServerRef& server : *selected) {
+    assessment.server_names.push_back(server.name());
+    server_ids.insert(server.server_id());
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_until_failure(runtime_, selected->size(), selected->size(), [&](size_t index) -> Task<Status> {
+        const Result<DrainStatus> status = co_await get_drain_status((*selected)[index]);
+        FEDPOOL_CO_RETURN_IF_ERROR(status.status());
+        for (const proto::DrainingPool& pool : status->pools()) {
+          assessment.pool_names.insert(pool.pool_name());
+          assessment.grant_count += pool.grant_count();
+          assessment.used_bytes += pool.used_bytes();
+        }
+        co_return absl::OkStatus();
+      }));
+  const Result<ServerRecords> servers = co_await fleet_.list_servers();
+  FEDPOOL_CO_RETURN_IF_ERROR(servers.status());
+  Result<ClusterStatus> status = co_await get_cluster_status(PoolDetail::kSummary);
+  FEDPOOL_CO_RETURN_IF_ERROR(status.status());
+  std::vector<proto::RackSummary> other_racks = summarize_other_servers(*servers, server_ids);
+  if (assessment.grant_count > 0) assessment.shortfalls = list_shortfalls(*status, other_racks);
+  if (!assessment.shortfalls.empty() || status->pools.empty()) co_return assessment;
+  status->racks = std::move(other_racks);
+  if (const RackLossAssessment rack_loss = assess_rack_loss(*status); !rack_loss.shortfalls.empty()) {
+    assessment.warning =
+        fmt::format("afterwards, the fleet has no headroom for the loss of its largest rack ({}): short of {}",
+                    rack_loss.rack, fmt::join(rack_loss.shortfalls, " and "));
+  }
+  co_return assessment;
 }
 
 Task<Result<std::vector<std::string>>> AdminClient::check_maintenance(ServerSelection selection) {

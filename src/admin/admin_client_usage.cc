@@ -1,13 +1,12 @@
 // The usage of volumes, and the list of gateways.
 
-#include <fmt/format.h>
-
 #include <map>
 
 #include "admin/admin_client.h"
 #include "membership/server_record.h"
 #include "replication/stored_bytes.pb.h"
 #include "replication/volume_layout.h"
+#include "rpc/hedged_call.h"
 #include "runtime/parallel.h"
 #include "server/server.pb.h"
 
@@ -82,7 +81,7 @@ Task<std::vector<VolumeUsage>> AdminClient::fetch_usage(const proto::PoolLayout&
     const proto::VolumeUsage* requests = requests_by_volume[volume.volume_id()];
     if (response.ok()) usage.requests = requests != nullptr ? *requests : proto::VolumeUsage();
   }
-  std::ranges::sort(usages, {}, &VolumeUsage::volume);
+  std::ranges::sort(usages, std::less(), &VolumeUsage::volume);
   co_return usages;
 }
 

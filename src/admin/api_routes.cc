@@ -63,17 +63,20 @@ Result<HttpResponse> make_creation_response(const Result<CreateOutcome>& outcome
 }
 
 template <typename Change>
-Change get_limit_change(const ApiCall& call) {
+Change get_settings_change(const ApiCall& call) {
   Change change;
+  *change.mutable_labels() = call.labels;
   if (call.fields.contains("max_iops")) change.set_max_iops(call.fields.at("max_iops"));
   if (call.fields.contains("max_bandwidth")) change.set_max_bandwidth(call.fields.at("max_bandwidth"));
   return change;
 }
 
-proto::VolumeSettings get_volume_settings(const ApiCall& call) { return get_limit_change<proto::VolumeSettings>(call); }
+proto::VolumeSettings get_volume_settings(const ApiCall& call) {
+  return get_settings_change<proto::VolumeSettings>(call);
+}
 
 TargetChange get_target_change(const ApiCall& call) {
-  auto change = get_limit_change<TargetChange>(call);
+  auto change = get_settings_change<TargetChange>(call);
   for (const auto& [name, value] : call.fields) {
     if (name == "capacity_bytes") change.set_capacity_bytes(value);
     if (name == "iops") change.set_iops(value);
@@ -145,9 +148,15 @@ Reply cancel_maintenance(const ApiCall& call) {
   co_return make_response(co_await call.admin.set_maintenance(kSelect(call), {}));
 }
 
-template <auto kSelect, bool kIsDraining>
-Reply set_group_drain(const ApiCall& call) {
-  co_return make_response((co_await call.admin.set_drains(kSelect(call), kIsDraining)).status());
+template <auto kSelect>
+Reply start_drain(const ApiCall& call) {
+  if (call.is_dry_run) co_return make_response(co_await call.admin.assess_drain(kSelect(call)));
+  co_return make_response((co_await call.admin.set_drains(kSelect(call), true)).status());
+}
+
+template <auto kSelect>
+Reply cancel_drain(const ApiCall& call) {
+  co_return make_response((co_await call.admin.set_drains(kSelect(call), false)).status());
 }
 
 template <auto kSelect>
@@ -166,12 +175,6 @@ Reply confirm_running_servers(const ApiCall& call) {
 
 Reply get_drain(const ApiCall& call) { co_return make_response(co_await call.admin.get_drain_status(call.names[0])); }
 
-Reply start_drain(const ApiCall& call) { co_return make_response(co_await call.admin.set_drain(call.names[0], true)); }
-
-Reply cancel_drain(const ApiCall& call) {
-  co_return make_response(co_await call.admin.set_drain(call.names[0], false));
-}
-
 Reply list_pools(const ApiCall& call) {
   co_return make_cached_response(co_await call.cache.get_cluster_status(PoolDetail::kFull),
                                  [&](const ClusterStatus& status) {
@@ -186,7 +189,7 @@ Reply get_pool(const ApiCall& call) { co_return make_response(co_await call.admi
 Reply create_pool(const ApiCall& call) {
   const Result<PoolCreation> creation = co_await call.admin.create_and_assess_pool(
       call.names[0], make_target(get_target_change(call)),
-      {.is_dry_run = call.is_dry_run, .requires_headroom = call.requires_headroom});
+      {.is_dry_run = call.is_dry_run, .requires_headroom = call.requires_headroom, .labels = call.labels});
   if (!creation.ok()) co_return creation.status();
   Json document = Json::object();
   if (const auto& count = creation->fitting_count) {
@@ -198,6 +201,13 @@ Reply create_pool(const ApiCall& call) {
 }
 
 Reply set_pool_target(const ApiCall& call) {
+  if (call.is_dry_run) {
+    const Result<TargetAssessment> assessment =
+        co_await call.admin.assess_pool_target(call.names[0], get_target_change(call));
+    FEDPOOL_CO_RETURN_IF_ERROR(assessment.status());
+    *call.warning = assessment->warning;
+    co_return make_json_response(make_json(assessment->target));
+  }
   co_return make_response(
       co_await call.admin.assess_and_set_pool_target(call.names[0], get_target_change(call), call.warning));
 }
@@ -223,6 +233,12 @@ Reply list_volumes(const ApiCall& call) {
   if (!volumes.ok()) co_return volumes.status();
   co_return make_list_response(*volumes, call, &VolumeInfo::volume_name);
 }
+
+Reply list_volume_usage(const ApiCall& call) {
+  co_return make_response(co_await call.admin.list_volume_usage(call.names[0]));
+}
+
+Reply list_gateways(const ApiCall& call) { co_return make_response(co_await call.admin.list_gateways()); }
 
 Reply create_volume(const ApiCall& call) {
   co_return make_creation_response(co_await call.admin.create_volume(
@@ -296,8 +312,8 @@ std::span<const ApiRoute> get_api_routes() {
       {"DELETE", "/api/v1/servers/{server}", remove_servers<select_server>},
       {"PUT", "/api/v1/servers/{server}/confirmation", confirm_server},
       {"GET", "/api/v1/servers/{server}/drain", get_drain},
-      {"PUT", "/api/v1/servers/{server}/drain", start_drain},
-      {"DELETE", "/api/v1/servers/{server}/drain", cancel_drain},
+      {"PUT", "/api/v1/servers/{server}/drain", start_drain<select_server>, {}, {}, {"dry_run"}},
+      {"DELETE", "/api/v1/servers/{server}/drain", cancel_drain<select_server>},
       {"PUT",
        "/api/v1/servers/{server}/maintenance",
        start_maintenance<select_server>,
@@ -312,8 +328,8 @@ std::span<const ApiRoute> get_api_routes() {
        {},
        {"dry_run", "force"}},
       {"DELETE", "/api/v1/racks/{rack}/maintenance", cancel_maintenance<select_rack>},
-      {"PUT", "/api/v1/racks/{rack}/drain", set_group_drain<select_rack, true>},
-      {"DELETE", "/api/v1/racks/{rack}/drain", set_group_drain<select_rack, false>},
+      {"PUT", "/api/v1/racks/{rack}/drain", start_drain<select_rack>, {}, {}, {"dry_run"}},
+      {"DELETE", "/api/v1/racks/{rack}/drain", cancel_drain<select_rack>},
       {"DELETE", "/api/v1/racks/{rack}", remove_servers<select_rack>},
       {"PUT",
        "/api/v1/hosts/{host}/maintenance",
@@ -322,8 +338,8 @@ std::span<const ApiRoute> get_api_routes() {
        {},
        {"dry_run", "force"}},
       {"DELETE", "/api/v1/hosts/{host}/maintenance", cancel_maintenance<select_host>},
-      {"PUT", "/api/v1/hosts/{host}/drain", set_group_drain<select_host, true>},
-      {"DELETE", "/api/v1/hosts/{host}/drain", set_group_drain<select_host, false>},
+      {"PUT", "/api/v1/hosts/{host}/drain", start_drain<select_host>, {}, {}, {"dry_run"}},
+      {"DELETE", "/api/v1/hosts/{host}/drain", cancel_drain<select_host>},
       {"DELETE", "/api/v1/hosts/{host}", remove_servers<select_host>},
       {"GET", "/api/v1/pools", list_pools, {}, {}, kPageParameters},
       {"GET", "/api/v1/pools/{pool}", get_pool},
@@ -331,28 +347,36 @@ std::span<const ApiRoute> get_api_routes() {
        "/api/v1/pools/{pool}",
        create_pool,
        {"capacity_bytes", "iops", "p99_ms"},
-       {"copies", "write_percent", "request_bytes", "max_iops", "max_bandwidth"},
+       {"copies", "write_percent", "request_bytes", "max_iops", "max_bandwidth", "labels"},
        {"dry_run", "require_headroom"}},
       {"PATCH",
        "/api/v1/pools/{pool}",
        set_pool_target,
        {},
-       {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent", "request_bytes", "max_iops", "max_bandwidth"}},
+       {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent", "request_bytes", "max_iops", "max_bandwidth",
+        "labels"},
+       {"dry_run"}},
       {"DELETE", "/api/v1/pools/{pool}", delete_pool, {}, {}, {"force"}},
       {"GET", "/api/v1/pools/{pool}/events", list_pool_events},
       {"GET", "/api/v1/pools/{pool}/slo", get_pool_slo, {}, {}, {"since_s"}},
+      {"GET", "/api/v1/pools/{pool}/usage", list_volume_usage},
       {"GET", "/api/v1/pools/{pool}/volumes", list_volumes, {}, {}, kPageParameters},
       {"GET", "/api/v1/pools/{pool}/volumes/{volume}", get_volume},
-      {"PUT", "/api/v1/pools/{pool}/volumes/{volume}", create_volume, {"size_bytes"}, {"max_iops", "max_bandwidth"}},
+      {"PUT",
+       "/api/v1/pools/{pool}/volumes/{volume}",
+       create_volume,
+       {"size_bytes"},
+       {"max_iops", "max_bandwidth", "labels"}},
       {"PATCH",
        "/api/v1/pools/{pool}/volumes/{volume}",
        change_volume,
        {},
-       {"size_bytes", "max_iops", "max_bandwidth"}},
+       {"size_bytes", "max_iops", "max_bandwidth", "labels"}},
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume, {}, {}, {"force"}},
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},
       {"DELETE", "/api/v1/pools/{pool}/credentials/{label}", revoke_credential},
+      {"GET", "/api/v1/gateways", list_gateways},
       {"PUT", "/api/v1/gateways/{gateway}/credential", issue_gateway_credential},
       {"DELETE", "/api/v1/gateways/{gateway}/credential", revoke_gateway},
       {"GET", "/api/v1/gateway/stages", get_gateway_stages},

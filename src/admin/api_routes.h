@@ -20,7 +20,8 @@ struct ApiCall {
   std::vector<std::string> names;
   // The fields of the body. Those that end in "_ms" are converted to microseconds.
   std::map<std::string, uint64_t> fields;
-  std::string pool_name;  // Of the query; empty if it has none.
+  pool::LabelList labels;  // The field "labels".
+  std::string pool_name;   // Of the query; empty if it has none.
   bool is_dry_run = false;
   bool requires_headroom = false;
   bool is_forced = false;
@@ -34,7 +35,7 @@ struct ApiRoute {
   std::string method;
   std::string path;
   Task<Result<HttpResponse>> (*handle_call)(const ApiCall&);
-  // The body is a JSON object with these numeric fields.
+  // The body is a JSON object with these fields. All but "labels" are numeric.
   std::vector<std::string> required_fields;
   std::vector<std::string> optional_fields;
   std::vector<std::string> query_parameters;

@@ -79,26 +79,40 @@ RackLossAssessment assess_largest_rack(const ClusterStatus& status, const Resour
   RackLossAssessment assessment{.rack = largest->rack()};
   const uint64_t lost_metadata_bytes = largest->used_metadata_bytes();
   racks.erase(largest);
+  assessment.shortfalls = list_shortfalls(status, racks, lost_metadata_bytes);
+  return assessment;
+}
 
+}  // namespace
+
+std::vector<std::string> list_shortfalls(const ClusterStatus& status, const std::vector<proto::RackSummary>& racks,
+                                         uint64_t lost_metadata_bytes) {
+  std::vector<std::string> shortfalls;
   uint32_t max_copies = 0;
   for (const proto::PoolStatus& pool : status.pools)
     max_copies = std::max(max_copies, get_granted_target(pool).copies());
   const int64_t missing_rack_count =
       max_copies - std::ranges::count_if(racks, [](const auto& rack) { return get_usable_bytes(rack) > 0; });
   if (missing_rack_count > 0) {
-    assessment.shortfalls.push_back(fmt::format("{} rack{}", missing_rack_count, missing_rack_count > 1 ? "s" : ""));
+    shortfalls.push_back(fmt::format("{} rack{}", missing_rack_count, missing_rack_count > 1 ? "s" : ""));
   }
   const uint64_t missing_bytes = compute_shortfall(status, racks, kCapacity, kMaxGrantedFraction);
-  if (missing_bytes > 0) assessment.shortfalls.push_back(format_size(missing_bytes) + " of capacity");
+  if (missing_bytes > 0) shortfalls.push_back(format_size(missing_bytes) + " of capacity");
   const uint64_t missing_iops = compute_shortfall(status, racks, kIops, kMaxGrantedFraction);
-  if (missing_iops > 0) assessment.shortfalls.push_back(format_count(missing_iops) + " IOPS");
+  if (missing_iops > 0) shortfalls.push_back(format_count(missing_iops) + " IOPS");
   const uint64_t missing_metadata_bytes = compute_metadata_shortfall(racks, lost_metadata_bytes, max_copies);
-  if (missing_metadata_bytes > 0)
-    assessment.shortfalls.push_back(format_size(missing_metadata_bytes) + " of metadata space");
-  return assessment;
+  if (missing_metadata_bytes > 0) shortfalls.push_back(format_size(missing_metadata_bytes) + " of metadata space");
+  return shortfalls;
 }
 
-}  // namespace
+proto::PoolState get_cluster_state(const ClusterStatus& status) {
+  const proto::RackSummary fleet = sum_racks(status.racks);
+  const bool has_fault = status.is_pool_list_outdated || fleet.down_count() > fleet.maintenance_down_count() ||
+                         fleet.slow_count() + fleet.stalled_count() + fleet.cloned_count() > 0;
+  proto::PoolState state = has_fault ? proto::POOL_STATE_DEGRADED : proto::POOL_STATE_HEALTHY;
+  for (const proto::PoolStatus& pool : status.pools) state = std::min(state, pool.state());
+  return state;
+}
 
 proto::PoolTarget get_granted_target(const proto::PoolStatus& pool) {
   proto::PoolTarget target = pool.target();

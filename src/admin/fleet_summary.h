@@ -69,6 +69,13 @@ uint64_t sum_sold_iops(const ClusterStatus& status, double write_surcharge);
 std::string check_rack_reserve(const std::vector<proto::RackSummary>& racks, const proto::PoolTarget& target,
                                const proto::PoolTarget& held_target = {});
 
+// Returns the worst state of a pool. It is at best degraded while a server is down, unknown or on a faulty disk.
+proto::PoolState get_cluster_state(const ClusterStatus& status);
+
+// Returns what `racks` lack to hold all copies of the pools of `status`, and `lost_metadata_bytes` more metadata.
+std::vector<std::string> list_shortfalls(const ClusterStatus& status, const std::vector<proto::RackSummary>& racks,
+                                         uint64_t lost_metadata_bytes = 0);
+
 // Estimates from the sums per rack; latency targets do not matter, because a repair ignores them.
 RackLossAssessment assess_rack_loss(const ClusterStatus& status);
 

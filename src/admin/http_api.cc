@@ -116,6 +116,18 @@ Result<uint64_t> parse_field(const std::string& name, const nlohmann::json& valu
   return std::llround(is_milliseconds ? number * 1000 : number);
 }
 
+Status parse_labels(const nlohmann::json& value, ApiCall& call) {
+  const auto is_valid = [](const nlohmann::json& element) { return element.is_string() || element.is_null(); };
+  if (!value.is_object() || !std::all_of(value.begin(), value.end(), is_valid))
+    return absl::InvalidArgumentError("field 'labels' must be an object whose values are strings or null");
+  for (const auto& [key, element] : value.items()) {
+    proto::Label& label = *call.labels.Add();
+    label.set_key(key);
+    if (element.is_string()) label.set_value(element.get<std::string>());
+  }
+  return absl::OkStatus();
+}
+
 Status parse_body(const ApiRoute& route, const std::string& body, ApiCall& call) {
   nlohmann::json document = nlohmann::json::object();
   try {
@@ -127,6 +139,10 @@ Status parse_body(const ApiRoute& route, const std::string& body, ApiCall& call)
   for (const auto& [name, value] : document.items()) {
     if (std::ranges::count(route.required_fields, name) + std::ranges::count(route.optional_fields, name) == 0) {
       return absl::InvalidArgumentError("unknown field " + quote_text(name));
+    }
+    if (name == "labels") {
+      FEDPOOL_RETURN_IF_ERROR(parse_labels(value, call));
+      continue;
     }
     const Result<uint64_t> number = parse_field(name, value);
     if (!number.ok()) return number.status();

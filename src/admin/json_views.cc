@@ -44,11 +44,6 @@ Json make_counters(const proto::PoolCounters& counters) {
           {"max_repair_grant_ms", counters.max_repair_grant_ms()}};
 }
 
-// A whole number is printed without a fractional part.
-Json make_milliseconds(uint64_t microseconds) {
-  return microseconds % 1000 == 0 ? Json(microseconds / 1000) : Json(static_cast<double>(microseconds) / 1000);
-}
-
 Json add_limits(Json document, uint64_t max_iops, uint64_t max_bandwidth) {
   if (max_iops > 0) document["max_iops"] = max_iops;
   if (max_bandwidth > 0) document["max_bandwidth"] = max_bandwidth;
@@ -56,6 +51,25 @@ Json add_limits(Json document, uint64_t max_iops, uint64_t max_bandwidth) {
 }
 
 }  // namespace
+
+Json make_milliseconds(uint64_t microseconds) {
+  return microseconds % 1000 == 0 ? Json(microseconds / 1000) : Json(static_cast<double>(microseconds) / 1000);
+}
+
+Json make_json(const pool::LabelList& labels) {
+  Json document = Json::object();
+  for (const proto::Label& label : labels) document[label.key()] = label.value();
+  return document;
+}
+
+Json make_json(const DrainAssessment& assessment) {
+  return {{"servers", assessment.server_names},
+          {"pools", assessment.pool_names},
+          {"grant_count", assessment.grant_count},
+          {"used_bytes", assessment.used_bytes},
+          {"shortfalls", assessment.shortfalls},
+          {"warning", assessment.warning.empty() ? Json() : Json(assessment.warning)}};
+}
 
 Json make_json(const proto::ServerRecord& record) {
   const proto::ServerOffer& offer = record.offer();
@@ -131,12 +145,14 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
                    {"members", make_array(pool.members())},
                    {"standbys", make_array(pool.standbys())},
                    {"voters", make_array(pool.voters(), &proto::ServerRef::name)},
+                   {"labels", make_json(pool.labels())},
                    {"target", make_json(pool.target())},
                    {"granted", make_resources(pool.granted_bytes(), pool.granted_iops())},
                    {"delivered",
                     {{"iops", std::llround(pool.delivered_iops())},
                      {"p99_ms", make_milliseconds(pool.delivered_p99_us())},
                      {"is_waiting", is_waiting(pool)}}},
+                   {"late_requests", make_json(pool.late_requests())},
                    {"used_bytes", pool.used_bytes()},
                    {"volumes", make_array(pool.volumes(), make_volume)},
                    {"shard_count", pool.shard_count()},
@@ -145,11 +161,13 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
                    {"moves", make_array(pool.moves(), [](const proto::MoveStatus& move) { return make_json(move); })},
                    {"counters", make_counters(pool.counters())}};
   if (pool.manager().empty()) {
-    for (const char* key : {"delivered", "min_copy_count", "move_count", "moves"}) document[key] = nullptr;
+    for (const char* key : {"delivered", "late_requests", "min_copy_count", "move_count", "moves"})
+      document[key] = nullptr;
   }
   if (!has_used_bytes(pool)) document["used_bytes"] = nullptr;
   if (!is_from_voter(pool)) {
-    for (const char* key : {"standbys", "granted", "volumes", "shard_count", "counters"}) document[key] = nullptr;
+    for (const char* key : {"labels", "standbys", "granted", "volumes", "shard_count", "counters"})
+      document[key] = nullptr;
   }
   if (detail != PoolDetail::kFull) {
     for (const char* key : {"members", "standbys", "voters", "volumes", "counters"}) document.erase(key);
@@ -169,12 +187,14 @@ Json make_json(const proto::PoolEvent& event) {
 }
 
 Json make_json(const VolumeInfo& volume) {
-  return add_limits({{"name", volume.pool_name + "/" + volume.volume_name},
-                     {"pool", volume.pool_name},
-                     {"volume", volume.volume_name},
-                     {"export", volume.export_name},
-                     {"size_bytes", volume.size_bytes}},
-                    volume.max_iops, volume.max_bandwidth);
+  Json document = add_limits({{"name", volume.pool_name + "/" + volume.volume_name},
+                              {"pool", volume.pool_name},
+                              {"volume", volume.volume_name},
+                              {"export", volume.export_name},
+                              {"size_bytes", volume.size_bytes}},
+                             volume.max_iops, volume.max_bandwidth);
+  if (!volume.labels.empty()) document["labels"] = make_json(volume.labels);
+  return document;
 }
 
 Json make_json(const VolumeDetails& details) {
@@ -184,7 +204,7 @@ Json make_json(const VolumeDetails& details) {
             {"connection_count", attachment.connection_count()},
             {"report_age_ms", attachment.report_age_ms()}};
   };
-  Json document = make_json(details.volume);
+  Json document = make_json(static_cast<const VolumeUsage&>(details));
   document["shard_count"] = details.shard_count;
   document["attachments"] = details.attachments ? make_array(*details.attachments, make_attachment) : Json();
   return document;
@@ -195,13 +215,15 @@ Json make_json(const SloReport& report) {
     return {{"start", format_unix_seconds(period.start_s())},
             {"end", format_unix_seconds(period.end_s())},
             {"windows_missed", period.missed_count()},
-            {"causes", list_cause_names(period.causes())}};
+            {"causes", list_cause_names(period.causes())},
+            {"late_requests", make_json(period.late_requests())}};
   };
   const std::optional<double> attainment = report.get_attainment();
   return {{"since", format_unix_seconds(report.total.start_s())},
           {"windows_met", report.total.met_count()},
           {"windows_missed", report.total.missed_count()},
           {"attainment", attainment ? Json(*attainment) : Json()},
+          {"late_requests", make_json(report.total.late_requests())},
           {"misses", make_array(report.misses, make_miss)}};
 }
 
@@ -218,7 +240,8 @@ Json make_json(const GatewayRevocation& revocation) {
 Json make_json(const ClusterStatus& status) { return make_json(status, status.pools, PoolDetail::kFull); }
 
 Json make_json(const ClusterStatus& status, std::span<const proto::PoolStatus> pools, PoolDetail detail) {
-  Json document = make_rack_totals(sum_racks(status.racks));
+  Json document = {{"state", get_state_name(get_cluster_state(status))}};
+  document.update(make_rack_totals(sum_racks(status.racks)));
   document["sold_iops"] = {{"nominal", sum_sold_iops(status, 0)},
                            {"true", sum_sold_iops(status, shaper::kStoreWriteSurcharge)}};
   document["pool_counts"] = make_state_counts(count_pools_by_state(status.pools));

@@ -12,6 +12,9 @@ namespace fedpool::admin {
 
 using Json = nlohmann::ordered_json;
 
+// A whole number is printed without a fractional part.
+Json make_milliseconds(uint64_t microseconds);
+
 // Both return an RFC 3339 timestamp in UTC.
 std::string format_unix_seconds(uint64_t time_s);
 std::string format_event_time(const proto::PoolEvent& event);
@@ -32,6 +35,11 @@ Json make_json(const ClusterStatus& status);
 // Lists only `pools`, but counts all pools of `status`.
 Json make_json(const ClusterStatus& status, std::span<const proto::PoolStatus> pools, PoolDetail detail);
 Json make_json(const proto::RecoveryPlan& plan);
+Json make_json(const VolumeUsage& usage);
+Json make_json(const proto::LateRequests& late);
+Json make_json(const pool::LabelList& labels);
+Json make_json(const GatewayInfo& gateway);
+Json make_json(const DrainAssessment& assessment);
 Json make_json(const traffic::GatewayStages& stages);
 inline Json make_json(const std::string& text) { return text; }
 

@@ -6,6 +6,7 @@
 #include "admin/fleet_summary.h"
 #include "admin/json_views.h"
 #include "base/server_ref.h"
+#include "pool/state/late_requests.h"
 #include "pool/state/slo_history.h"
 
 namespace fedpool::admin {
@@ -63,6 +64,11 @@ void add_slo_metrics(MetricSet& metrics, const Labels& labels, const proto::SloT
     metrics.add_sample("pool_requests_total", "Tenant requests.", {labels[0], {"type", type}}, count);
   }
   metrics.add_sample("pool_request_errors_total", "Tenant requests that failed.", labels, totals.error_count());
+  for (int cause = 0; cause < proto::LateCause_ARRAYSIZE; ++cause) {
+    metrics.add_sample("pool_late_requests_total", "Requests within the budget that exceeded the target.",
+                       {labels[0], {"cause", pool::kLateCauseNames[cause]}},
+                       pool::get_late_count(totals.late_counts(), cause));
+  }
   prometheus::ClientMetric::Histogram histogram{.sample_sum = totals.latency_sum_us() / 1e6};
   for (int index = 0; index < pool::kLatencyBucketCount; ++index) {
     if (index < totals.latency_counts_size()) histogram.sample_count += totals.latency_counts(index);
@@ -101,6 +107,14 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   metrics.add_sample("pool_delivered_iops", "Recent I/O units per second.", labels, pool.delivered_iops());
   metrics.add_sample("pool_delivered_latency_seconds", "Recent p99 latency; 0 without traffic.", labels,
                      pool.delivered_p99_us() / 1e6);
+  for (const proto::LateSource& source : pool.late_requests().sources()) {
+    metrics.add_sample("pool_recent_late_requests", "Late requests of the last 30 s, for the 3 most frequent names.",
+                       {labels[0],
+                        {"cause", pool::kLateCauseNames[source.cause()]},
+                        {"kind", pool::kSourceKindNames[source.kind()]},
+                        {"name", source.name()}},
+                       source.count());
+  }
   metrics.add_sample("pool_min_copies", "Fewest complete, reachable copies of any shard.", labels,
                      pool.min_copy_count());
   metrics.add_sample("pool_moves_in_progress", "Replica moves in progress.", labels, pool.move_count());

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "admin/json_views.h"
+#include "pool/state/late_requests.h"
 
 namespace fedpool::admin {
 namespace {
@@ -31,6 +32,43 @@ Json make_histogram(const traffic::StageHistogram::Buckets& buckets) {
 }
 
 }  // namespace
+
+Json make_json(const proto::LateRequests& late) {
+  Json causes = Json::array();
+  const auto get_key = [](int kind) { return std::string(pool::kSourceKindNames[kind]) + "s"; };
+  for (const proto::LateCause cause : pool::list_late_causes(late)) {
+    Json element = {{"cause", pool::kLateCauseNames[cause]}, {"count", late.counts(cause)}};
+    for (int kind = 0; kind < proto::LateSource::Kind_ARRAYSIZE; ++kind) element[get_key(kind)] = Json::array();
+    for (const proto::LateSource& source : late.sources()) {
+      if (source.cause() == cause)
+        element[get_key(source.kind())].push_back({{"name", source.name()}, {"count", source.count()}});
+    }
+    causes.push_back(std::move(element));
+  }
+  return causes;
+}
+
+Json make_json(const VolumeUsage& usage) {
+  Json document = make_json(usage.volume);
+  document["labels"] = make_json(usage.volume.labels);
+  document["used_bytes"] = usage.used_bytes ? Json(*usage.used_bytes) : Json();
+  const proto::VolumeUsage requests = usage.requests.value_or(proto::VolumeUsage());
+  const Json counts = {{"read_count", requests.read_count()},
+                       {"write_count", requests.write_count()},
+                       {"read_bytes", requests.read_bytes()},
+                       {"written_bytes", requests.written_bytes()},
+                       {"p99_ms", make_milliseconds(requests.p99_us())}};
+  for (const auto& [key, value] : counts.items()) document[key] = usage.requests ? value : Json();
+  return document;
+}
+
+Json make_json(const GatewayInfo& gateway) {
+  return {{"name", gateway.name},
+          {"host", gateway.host},
+          {"contact_age_ms", gateway.contact_age_ms},
+          {"connection_count", gateway.connection_count},
+          {"pools", gateway.pool_names}};
+}
 
 Json make_json(const traffic::GatewayStages& stages) {
   Json pools = Json::array();

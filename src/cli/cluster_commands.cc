@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "admin/fleet_summary.h"
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/session.h"
@@ -8,6 +9,8 @@
 namespace fedpool::cli {
 namespace {
 
+constexpr int kExitDegraded = 3;
+constexpr int kExitUnavailable = 4;
 constexpr Duration kWatchInterval = 1s;
 constexpr const char* kClearScreen = "\033[H\033[2J";
 
@@ -23,8 +26,15 @@ Task<Status> initialize_cluster(Session session) {
 Task<Status> show_status(Session session) {
   const auto detail = session.arguments.is_enabled("--json") ? admin::PoolDetail::kFull : admin::PoolDetail::kSummary;
   if (!session.arguments.is_enabled("--watch")) {
-    co_return session.print_result(co_await session.admin.get_cluster_status(detail));
+    const Result<admin::ClusterStatus> status = co_await session.admin.get_cluster_status(detail);
+    FEDPOOL_CO_RETURN_IF_ERROR(session.print_result(status));
+    const proto::PoolState state = admin::get_cluster_state(*status);
+    if (!session.arguments.is_enabled("--check") || state == proto::POOL_STATE_HEALTHY) co_return absl::OkStatus();
+    co_return state == proto::POOL_STATE_DEGRADED ? make_exit_status(kExitDegraded, "the cluster is degraded")
+                                                  : make_exit_status(kExitUnavailable, "a pool is unavailable");
   }
+  if (session.arguments.is_enabled("--check"))
+    co_return absl::InvalidArgumentError("--check and --watch exclude each other");
   for (bool is_first = true;; is_first = false) {
     const TimePoint next_refresh = session.runtime.get_time() + kWatchInterval;
     const Result<admin::ClusterStatus> status = co_await session.admin.get_cluster_status(detail);
@@ -38,20 +48,23 @@ Task<Status> show_status(Session session) {
 }  // namespace
 
 CommandGroup make_cluster_commands() {
-  return {"cluster",
-          "Initialize, inspect and recover a cluster, or run one on this machine",
-          {make_cluster_up_command(),
-           make_cluster_down_command(),
-           {.name = "init",
-            .summary = "Initialize a new cluster",
-            .details = "Run it once, after the first servers have started. Repeating it has no effect.",
-            .run = run_in_session<initialize_cluster>},
-           make_cluster_recover_command(),
-           {.name = "status",
-            .summary = "Summarize servers, headroom, pools and repairs",
-            .parameters = {make_json_parameter(),
-                           {.name = "--watch", .help = "Refresh every second; with --json, print one line each time"}},
-            .run = run_in_session<show_status>}}};
+  return {
+      "cluster",
+      "Initialize, inspect and recover a cluster, or run one on this machine",
+      {make_cluster_up_command(),
+       make_cluster_down_command(),
+       {.name = "init",
+        .summary = "Initialize a new cluster",
+        .details = "Run it once, after the first servers have started. Repeating it has no effect.",
+        .run = run_in_session<initialize_cluster>},
+       make_cluster_recover_command(),
+       {.name = "status",
+        .summary = "Summarize servers, headroom, pools and repairs",
+        .parameters = {make_json_parameter(),
+                       {.name = "--check",
+                        .help = "Exit 3 if a pool is degraded or a server has failed, and 4 if a pool is unavailable"},
+                       {.name = "--watch", .help = "Refresh every second; with --json, print one line each time"}},
+        .run = run_in_session<show_status>}}};
 }
 
 }  // namespace fedpool::cli

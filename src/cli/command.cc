@@ -9,10 +9,13 @@
 #include "base/names.h"
 #include "base/quantity.h"
 #include "market/write_cost_setting.h"
+#include "pool/state/labels.h"
 #include "vhost/attachment.h"
 
 namespace fedpool::cli {
 namespace {
+
+constexpr const char* kExitCodeKey = "exit_code";
 
 Status make_value_error(std::string_view text, std::string_view cause) {
   return absl::InvalidArgumentError(fmt::format("{} {}", quote_text(text), cause));
@@ -46,6 +49,12 @@ Result<Value> parse_attachments(const std::string& text) {
     const Status status = vhost::Attachment::parse(item).status();
     if (!status.ok()) return make_value_error(item, "is invalid: " + get_message(status));
   }
+  return value;
+}
+
+Result<Value> parse_labels(const std::string& text) {
+  Value value{.text = text, .items = absl::StrSplit(text, '\n')};
+  for (const std::string& item : value.items) FEDPOOL_RETURN_IF_ERROR(pool::parse_label(item).status());
   return value;
 }
 
@@ -114,6 +123,8 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
       return parse_list(stripped, validate_address);
     case ValueType::kAttachmentList:
       return parse_attachments(stripped);
+    case ValueType::kLabelList:
+      return parse_labels(stripped);
     case ValueType::kChoice:
       return parse_choice(parameter, stripped);
     case ValueType::kCount:
@@ -142,6 +153,17 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
   }
 }
 
+Status make_exit_status(int exit_code, const std::string& message) {
+  Status status = absl::FailedPreconditionError(message);
+  status.SetPayload(kExitCodeKey, absl::Cord(std::to_string(exit_code)));
+  return status;
+}
+
+int get_exit_code(const Status& error) {
+  if (const auto payload = error.GetPayload(kExitCodeKey)) return std::stoi(std::string(*payload));
+  return absl::IsInvalidArgument(error) ? kExitUsage : kExitFailure;
+}
+
 std::string get_value_name(const Parameter& parameter) {
   static const std::map<ValueType, std::string> kValueNames{{ValueType::kSwitch, ""},
                                                             {ValueType::kPath, "PATH"},
@@ -153,6 +175,7 @@ std::string get_value_name(const Parameter& parameter) {
                                                             {ValueType::kAddress, "HOST:PORT"},
                                                             {ValueType::kAddressList, "HOST:PORT[,...]"},
                                                             {ValueType::kAttachmentList, "POOL/VOLUME[/ID]=PATH"},
+                                                            {ValueType::kLabelList, "KEY=VALUE"},
                                                             {ValueType::kCount, "N"},
                                                             {ValueType::kPercent, "PERCENT"},
                                                             {ValueType::kSize, "SIZE"},

@@ -13,6 +13,9 @@
 
 namespace fedpool::cli {
 
+inline constexpr int kExitFailure = 1;
+inline constexpr int kExitUsage = 2;
+
 enum class ValueType {
   kSwitch,
   kPath,
@@ -24,6 +27,7 @@ enum class ValueType {
   kAddress,
   kAddressList,
   kAttachmentList,  // "POOL/VOLUME[/ID]=PATH", separated by commas.
+  kLabelList,       // "KEY=VALUE", one per line.
   kChoice,          // One of the alternatives that Parameter::value_name separates with '|'.
   kCount,
   kPercent,
@@ -84,6 +88,11 @@ class Arguments {
   std::map<std::string, Value> values_;
 };
 
+// Returns an error with which the program exits with `exit_code`.
+Status make_exit_status(int exit_code, const std::string& message);
+// kInvalidArgument is a usage error (exit code 2); any other error is by default a failed operation (exit code 1).
+int get_exit_code(const Status& error);
+
 struct Command {
   std::string name;
   std::string summary;
@@ -91,7 +100,6 @@ struct Command {
   // Arguments that follow the command name.
   std::string example;
   std::vector<Parameter> parameters;
-  // kInvalidArgument is a usage error (exit code 2); any other error is a failed operation (exit code 1).
   Status (*run)(const Arguments&) = nullptr;
   bool reads_config_file = true;
 };

@@ -27,10 +27,10 @@ void add_parameters(CLI::App& app, const std::vector<Parameter>& parameters, Set
       const auto [setting, is_new] = settings.emplace(parameter.name, Setting{text, parameter.name});
       if (is_new) return;
       if (parameter.type != ValueType::kAttachmentList && parameter.type != ValueType::kNameList &&
-          parameter.type != ValueType::kAddressList) {
+          parameter.type != ValueType::kAddressList && parameter.type != ValueType::kLabelList) {
         throw CLI::ArgumentMismatch(parameter.name + " is given more than once");
       }
-      setting->second.text += "," + text;
+      setting->second.text += (parameter.type == ValueType::kLabelList ? "\n" : ",") + text;
     };
     CLI::Option* option =
         parameter.type == ValueType::kSwitch

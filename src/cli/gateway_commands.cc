@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxListedNameCount = 8;
 
+Task<Status> list_gateways(Session session) { co_return session.print_result(co_await session.admin.list_gateways()); }
+
 Task<Status> issue_credential(Session session) {
   const Result<admin::GatewayCredential> credential =
       co_await session.admin.issue_gateway_credential(session.arguments.get_text("NAME"), session.secret);
@@ -37,6 +39,11 @@ CommandGroup make_gateway_commands() {
   return {"gateway",
           "Serve volumes over vhost-user and NBD, and the dashboard, API and metrics over HTTP",
           {make_gateway_run_command(),
+           {.name = "list",
+            .summary = "List the running gateways and the pools that they serve",
+            .details = "Asks every running server. A gateway that has stopped stays listed for 30 s.",
+            .parameters = {make_json_parameter()},
+            .run = run_in_session<list_gateways>},
            {.name = "credential",
             .summary = "Print a secret file that permits block I/O and queries, but no administration",
             .details = "Give it to the gateway as --secret-file. This also readmits a revoked name; its earlier "

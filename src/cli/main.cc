@@ -9,9 +9,6 @@
 namespace fedpool::cli {
 namespace {
 
-constexpr int kExitFailure = 1;
-constexpr int kExitUsage = 2;
-
 int report_error(const Status& status, int exit_code) {
   std::fprintf(stderr, "fedpool: %s\n", get_message(status).c_str());
   return exit_code;
@@ -27,7 +24,7 @@ int run_program(std::vector<std::string> words) {
   if (invocation->run != nullptr) {
     set_log_level(static_cast<LogLevel>(invocation->arguments.get_number("--log-level")));
     const Status status = invocation->run(invocation->arguments);
-    if (!status.ok()) return report_error(status, absl::IsInvalidArgument(status) ? kExitUsage : kExitFailure);
+    if (!status.ok()) return report_error(status, get_exit_code(status));
   }
   return std::ferror(stdout) == 0 ? 0
                                   : report_error(absl::DataLossError("cannot write to standard output"), kExitFailure);

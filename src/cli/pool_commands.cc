@@ -1,5 +1,6 @@
 #include "base/quantity.h"
 #include "cli/commands.h"
+#include "cli/label_parameter.h"
 #include "cli/limit_parameters.h"
 #include "cli/session.h"
 
@@ -15,6 +16,7 @@ admin::TargetChange get_target_change(const Arguments& arguments) {
   if (arguments.contains("--write-percent")) change.set_write_percent(arguments.get_number("--write-percent"));
   if (arguments.contains("--request-size")) change.set_request_bytes(arguments.get_number("--request-size"));
   copy_limit_arguments(arguments, change);
+  *change.mutable_labels() = get_labels(arguments);
   return change;
 }
 
@@ -24,7 +26,8 @@ Task<Status> create_pool(Session session) {
   const Result<admin::PoolCreation> creation = co_await session.admin.create_and_assess_pool(
       name, target,
       {.is_dry_run = session.arguments.is_enabled("--dry-run"),
-       .requires_headroom = session.arguments.is_enabled("--require-headroom")});
+       .requires_headroom = session.arguments.is_enabled("--require-headroom"),
+       .labels = get_labels(session.arguments)});
   if (!creation.ok()) co_return creation.status();
   print_text(fmt::format("Pool {} {}: {}", name, describe_outcome(creation->outcome), format_text(target)));
   if (const auto& count = creation->fitting_count) {
@@ -37,6 +40,15 @@ Task<Status> create_pool(Session session) {
 
 Task<Status> set_pool_target(Session session) {
   const std::string name = session.arguments.get_text("NAME");
+  if (session.arguments.is_enabled("--dry-run")) {
+    const Result<admin::TargetAssessment> assessment =
+        co_await session.admin.assess_pool_target(name, get_target_change(session.arguments));
+    FEDPOOL_CO_RETURN_IF_ERROR(assessment.status());
+    print_text(fmt::format("Pool {} {}: {}", name, describe_outcome(admin::CreateOutcome::kWouldFit),
+                           format_text(assessment->target)));
+    if (!assessment->warning.empty()) print_line("Warning: {}", assessment->warning);
+    co_return absl::OkStatus();
+  }
   const Result<proto::PoolTarget> target =
       co_await session.admin.assess_and_set_pool_target(name, get_target_change(session.arguments));
   if (!target.ok()) co_return target.status();
@@ -104,10 +116,13 @@ std::vector<Parameter> make_target_parameters(const Parameter& name, bool is_new
 
 CommandGroup make_pool_commands() {
   const Parameter name{.name = "NAME", .type = ValueType::kName, .help = "Name of the pool", .is_required = true};
-  std::vector<Parameter> create_parameters = make_target_parameters(name, true);
+  std::vector<Parameter> create_parameters = add_label_parameter(make_target_parameters(name, true));
   create_parameters.push_back({.name = "--dry-run", .help = "Only report how many such pools fit, or what is short"});
   create_parameters.push_back(
       {.name = "--require-headroom", .help = "Refuse the pool if the fleet could then not absorb the loss of a rack"});
+  std::vector<Parameter> set_parameters = add_label_parameter(make_target_parameters(name, false));
+  set_parameters.push_back(
+      {.name = "--dry-run", .help = "Only check that the servers would grant the change; exit 1 if not"});
   return {"pool",
           "Create, inspect and change pools",
           {{.name = "create",
@@ -121,7 +136,7 @@ CommandGroup make_pool_commands() {
             .summary = "Change the target of a pool online",
             .details = "Returns once the change is recorded. The pool is degraded while the target cannot be met.",
             .example = "db --iops 9000",
-            .parameters = make_target_parameters(name, false),
+            .parameters = set_parameters,
             .run = run_in_session<set_pool_target>},
            {.name = "list",
             .summary = "List the pools against their targets",

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "base/quantity.h"
 #include "cli/commands.h"
 #include "cli/session.h"
@@ -30,12 +32,28 @@ Task<Status> wait_until_drained(Session session, proto::ServerRef server) {
   }
 }
 
+Task<Status> assess_drain(Session session, admin::ServerSelection selection) {
+  const Result<admin::DrainAssessment> assessment = co_await session.admin.assess_drain(std::move(selection));
+  FEDPOOL_CO_RETURN_IF_ERROR(assessment.status());
+  print_line("The drain of {} would move {} in {} of {} (dry run)",
+             format_count(assessment->server_names.size(), "server"), format_size(assessment->used_bytes),
+             format_count(assessment->grant_count, "grant"), format_count(assessment->pool_names.size(), "pool"));
+  if (!assessment->warning.empty()) print_line("Warning: {}", assessment->warning);
+  if (assessment->shortfalls.empty()) co_return absl::OkStatus();
+  co_return absl::ResourceExhaustedError(fmt::format("the drain may not finish: the other servers are short of {}",
+                                                     fmt::join(assessment->shortfalls, " and ")));
+}
+
 Task<Status> drain_servers(Session session) {
   const Result<admin::ServerSelection> selection = get_selection(session.arguments);
   if (!selection.ok()) co_return selection.status();
   const bool is_draining = !session.arguments.is_enabled("--cancel");
   const bool should_wait = session.arguments.is_enabled("--wait");
   if (should_wait && !is_draining) co_return absl::InvalidArgumentError("--wait and --cancel exclude each other");
+  if (session.arguments.is_enabled("--dry-run")) {
+    if (should_wait || !is_draining) co_return absl::InvalidArgumentError("--dry-run excludes --wait and --cancel");
+    co_return co_await assess_drain(session, *selection);
+  }
   const Result<std::vector<proto::ServerRef>> servers = co_await session.admin.set_drains(*selection, is_draining);
   if (!servers.ok()) co_return servers.status();
   for (const proto::ServerRef& server : *servers)
@@ -120,6 +138,8 @@ CommandGroup make_server_commands() {
         .parameters = {names,
                        host,
                        rack,
+                       {.name = "--dry-run",
+                        .help = "Only show what would move; exit 1 if the other servers lack room"},
                        {.name = "--wait", .help = "Show the progress until the server is empty"},
                        {.name = "--cancel", .help = "Let the server accept data again"}},
         .run = run_in_session<drain_servers>},

@@ -13,6 +13,7 @@
 #include "cli/output.h"
 #include "membership/server_record.h"
 #include "pool/state/catalog_commands.h"
+#include "pool/state/late_requests.h"
 #include "shaper/write_cost.h"
 
 namespace fedpool::cli {
@@ -139,6 +140,11 @@ std::string format_moves(const proto::PoolStatus& pool) {
 
 void add_limit_row(Table& summary, uint64_t max_iops, uint64_t max_bandwidth) {
   if (max_iops + max_bandwidth > 0) summary.add_row({"Limits", pool::format_limits(max_iops, max_bandwidth)});
+}
+
+void add_late_rows(Table& summary, const std::string& title, const proto::LateRequests& late) {
+  for (const proto::LateCause cause : pool::list_late_causes(late))
+    summary.add_row({title, pool::describe_late_cause(late, cause)});
 }
 
 }  // namespace
@@ -274,6 +280,8 @@ std::string format_text(const proto::PoolStatus& pool) {
   summary.add_row({"State", admin::get_state_name(pool.state())});
   for (const std::string& reason : pool.reasons()) summary.add_row({"Reason", reason});
   for (const std::string& warning : pool.warnings()) summary.add_row({"Warning", warning});
+  add_late_rows(summary, "Late in 30s", pool.late_requests());
+  if (!pool.labels().empty()) summary.add_row({"Labels", pool::format_labels(pool.labels())});
   summary.add_row({"Volumes", format_committed_value(pool, format_names(volumes))});
   summary.add_row({"Manager", pool.manager().empty() ? "none" : pool.manager()});
   summary.add_row({"Voters", format_names(voters)});
@@ -340,6 +348,12 @@ std::string format_text(const admin::VolumeDetails& details) {
   summary.add_row({"Volume", details.volume.pool_name + "/" + details.volume.volume_name});
   summary.add_row({"Size", format_size(details.volume.size_bytes)});
   add_limit_row(summary, details.volume.max_iops, details.volume.max_bandwidth);
+  const std::vector<std::string> usage = format_usage_cells(details);
+  summary.add_row({"Used", usage[0]});
+  summary.add_row({"Reads", fmt::format("{} ({})", usage[1], usage[2])});
+  summary.add_row({"Writes", fmt::format("{} ({})", usage[3], usage[4])});
+  summary.add_row({"p99 latency", usage[5]});
+  if (!details.volume.labels.empty()) summary.add_row({"Labels", pool::format_labels(details.volume.labels)});
   summary.add_row({"Shards", format_count(details.shard_count)});
   summary.add_row({"Export", details.volume.export_name});
   if (!details.attachments || details.attachments->empty()) {
@@ -362,11 +376,14 @@ std::string format_text(const admin::SloReport& report) {
       {"Windows", fmt::format("{} met, {} missed (10s each, with traffic)", format_count(report.total.met_count()),
                               format_count(report.total.missed_count()))});
   summary.add_row({"Attainment", attainment ? fmt::format("{:.4f}%", 100 * *attainment) : "-"});
-  Table table({"FROM", "TO", ">MISSED", "CAUSES"});
+  add_late_rows(summary, "Late", report.total.late_requests());
+  Table table({"FROM", "TO", ">MISSED", "CAUSES", "MOST LATE REQUESTS"});
   for (const proto::SloPeriod& period : report.misses) {
+    const std::vector<proto::LateCause> late_causes = pool::list_late_causes(period.late_requests());
     table.add_row({admin::format_unix_seconds(period.start_s()), admin::format_unix_seconds(period.end_s()),
                    format_count(period.missed_count()),
-                   fmt::to_string(fmt::join(admin::list_cause_names(period.causes()), ", "))});
+                   fmt::to_string(fmt::join(admin::list_cause_names(period.causes()), ", ")),
+                   late_causes.empty() ? "-" : pool::describe_late_cause(period.late_requests(), late_causes.front())});
   }
   return summary.format_rows() + (report.misses.empty() ? "" : "\n" + table.format_rows());
 }

@@ -15,6 +15,10 @@ std::string format_text(const std::vector<proto::PoolStatus>& pools);
 std::string format_text(const std::vector<proto::PoolEvent>& events);
 std::string format_text(const std::vector<admin::VolumeInfo>& volumes);
 std::string format_text(const admin::VolumeDetails& details);
+std::string format_text(const std::vector<admin::VolumeUsage>& usages);
+// Returns the used bytes, the count and bytes of the reads and of the writes, and the p99.
+std::vector<std::string> format_usage_cells(const admin::VolumeUsage& usage);
+std::string format_text(const std::vector<admin::GatewayInfo>& gateways);
 std::string format_text(const admin::SloReport& report);
 // Returns a line of the PSK file that QEMU and libnbd read.
 std::string format_text(const proto::PoolCredential& credential);

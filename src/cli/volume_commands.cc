@@ -1,5 +1,6 @@
 #include "base/quantity.h"
 #include "cli/commands.h"
+#include "cli/label_parameter.h"
 #include "cli/limit_parameters.h"
 #include "cli/session.h"
 #include "cli/vhost_sockets.h"
@@ -17,6 +18,7 @@ Task<> print_export_name(const Session& session, const std::vector<std::string>&
 proto::VolumeSettings get_settings(const Arguments& arguments) {
   proto::VolumeSettings settings;
   copy_limit_arguments(arguments, settings);
+  *settings.mutable_labels() = get_labels(arguments);
   return settings;
 }
 
@@ -61,6 +63,15 @@ Task<Status> show_volume(Session session) {
   co_return session.print_result(co_await session.admin.get_volume_details(names[0], names[1]));
 }
 
+Task<Status> list_usage(Session session) {
+  const auto usages = co_await session.admin.list_volume_usage(session.arguments.get_text("POOL"));
+  FEDPOOL_CO_RETURN_IF_ERROR(session.print_result(usages));
+  const auto is_complete = [](const admin::VolumeUsage& usage) { return usage.used_bytes && usage.requests; };
+  if (std::ranges::all_of(*usages, is_complete)) co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      "some values are unknown, because the manager or every replica of a shard does not answer");
+}
+
 Task<Status> delete_volume(Session session) {
   const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
   co_return print_on_success(
@@ -82,46 +93,54 @@ CommandGroup make_volume_commands() {
                        .type = ValueType::kSize,
                        .help = "Size, rounded up to a multiple of 4 KiB",
                        .is_required = true};
-  return {"volume",
-          "Create, resize and delete volumes",
-          {{.name = "create",
-            .summary = "Create a sparse volume in a pool",
-            .details = "The sizes of a pool's volumes add up to at most its capacity. Unwritten blocks read as zeros. "
-                       "Succeeds if the volume exists with the same size.",
-            .example = "db/disk --size 100GiB",
-            .parameters = add_limit_parameters({name, size}),
-            .run = run_in_session<create_volume>},
-           {.name = "set",
-            .summary = "Change the settings of a volume online",
-            .details = "A limit applies to attached clients within 5 s. Requests above it wait, and count as no miss.",
-            .example = "db/disk --max-iops 500 --max-bandwidth 20MiB/s",
-            .parameters = add_limit_parameters({export_name}),
-            .run = run_in_session<set_volume>},
-           {.name = "resize",
-            .summary = "Grow a volume",
-            .details = "A guest on vhost-user sees the new size within seconds, and an NBD client when it reconnects. "
-                       "A volume cannot shrink.",
-            .example = "db/disk --size 200GiB",
-            .parameters = {export_name, size},
-            .run = run_in_session<resize_volume>},
-           {.name = "list",
-            .summary = "List volumes",
-            .details = "If a pool is unreachable, lists the volumes of the others and exits 1.",
-            .parameters = {{.name = "POOL", .type = ValueType::kName, .help = "List only the volumes of this pool"},
-                           make_json_parameter()},
-            .run = run_in_session<list_volumes>},
-           {.name = "show",
-            .summary = "Show a volume and the gateways on which it is attached",
-            .parameters = {export_name, make_json_parameter()},
-            .run = run_in_session<show_volume>},
-           make_volume_attach_command(export_name),
-           make_volume_detach_command(export_name),
-           {.name = "delete",
-            .summary = "Delete a volume and its data",
-            .details = "This cannot be undone. Refused while a gateway reports it as attached; a client that is "
-                       "disconnected does not count.",
-            .parameters = {export_name, {.name = "--force", .help = "Delete even if it is attached"}},
-            .run = run_in_session<delete_volume>}}};
+  return {
+      "volume",
+      "Create, resize and delete volumes",
+      {{.name = "create",
+        .summary = "Create a sparse volume in a pool",
+        .details = "The sizes of a pool's volumes add up to at most its capacity. Unwritten blocks read as zeros. "
+                   "Succeeds if the volume exists with the same size.",
+        .example = "db/disk --size 100GiB",
+        .parameters = add_label_parameter(add_limit_parameters({name, size})),
+        .run = run_in_session<create_volume>},
+       {.name = "set",
+        .summary = "Change the settings of a volume online",
+        .details = "A limit applies to attached clients within 5 s. Requests above it wait, and count as no miss.",
+        .example = "db/disk --max-iops 500 --max-bandwidth 20MiB/s",
+        .parameters = add_label_parameter(add_limit_parameters({export_name})),
+        .run = run_in_session<set_volume>},
+       {.name = "resize",
+        .summary = "Grow a volume",
+        .details = "A guest on vhost-user sees the new size within seconds, and an NBD client when it reconnects. "
+                   "A volume cannot shrink.",
+        .example = "db/disk --size 200GiB",
+        .parameters = {export_name, size},
+        .run = run_in_session<resize_volume>},
+       {.name = "list",
+        .summary = "List volumes",
+        .details = "If a pool is unreachable, lists the volumes of the others and exits 1.",
+        .parameters = {{.name = "POOL", .type = ValueType::kName, .help = "List only the volumes of this pool"},
+                       make_json_parameter()},
+        .run = run_in_session<list_volumes>},
+       {.name = "show",
+        .summary = "Show a volume, its usage and the gateways on which it is attached",
+        .parameters = {export_name, make_json_parameter()},
+        .run = run_in_session<show_volume>},
+       {.name = "usage",
+        .summary = "List the stored bytes and the requests of a pool's volumes",
+        .details =
+            "The counts are totals since the volume's creation, and lag by about 10 s. Exits 1 if a value is unknown.",
+        .parameters = {{.name = "POOL", .type = ValueType::kName, .help = "Name of the pool", .is_required = true},
+                       make_json_parameter()},
+        .run = run_in_session<list_usage>},
+       make_volume_attach_command(export_name),
+       make_volume_detach_command(export_name),
+       {.name = "delete",
+        .summary = "Delete a volume and its data",
+        .details = "This cannot be undone. Refused while a gateway reports it as attached; a client that is "
+                   "disconnected does not count.",
+        .parameters = {export_name, {.name = "--force", .help = "Delete even if it is attached"}},
+        .run = run_in_session<delete_volume>}}};
 }
 
 }  // namespace fedpool::cli

@@ -63,9 +63,10 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     serve_method<proto::ListExtentsRequest>(serve_list_extents);
     serve_method<proto::ConfirmExtentsRequest>(serve_confirm_extents);
     serve_method<proto::FetchBlocksRequest>(serve_fetch_blocks);
-    registrations_.push_back(context_.endpoint.serve<proto::GetStoredBytesRequest>([this](proto::GetStoredBytesRequest request) {
-      return serve_stored_bytes(std::bind_front(&ReplicaService::find_member, this), std::move(request));
-    }));
+    registrations_.push_back(
+        context_.endpoint.serve<proto::GetStoredBytesRequest>([this](proto::GetStoredBytesRequest request) {
+          return serve_stored_bytes(std::bind_front(&ReplicaService::find_member, this), std::move(request));
+        }));
     tasks_.spawn(check_standbys());
   }
 

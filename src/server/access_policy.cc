@@ -26,7 +26,8 @@ bool is_gateway_method(uint32_t method_id) {
                                    proto::ListRackRequest>(method_id);
   const bool is_monitoring =
       is_one_of<proto::GetPoolStatusRequest, proto::RelayPoolStatusRequest, proto::ListPoolEventsRequest,
-                proto::GetDrainStatusRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest, proto::GetUsageRequest, proto::GetStoredBytesRequest, proto::ListGatewaysRequest>(method_id);
+                proto::GetDrainStatusRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest,
+                proto::GetUsageRequest, proto::GetStoredBytesRequest, proto::ListGatewaysRequest>(method_id);
   const bool is_task_runner = is_one_of<proto::PollTasksRequest, proto::FinishTaskRequest>(method_id);
   return is_data_path || is_task_runner || is_lookup || is_monitoring;
 }
@@ -47,7 +48,8 @@ Status ServerAccessPolicy::admit_request(const rpc::LinkPtr& link, uint32_t meth
   if (peer.is_gateway && !is_gateway_method(method_id)) {
     return absl::PermissionDeniedError("a gateway may not make this request, which needs the cluster secret");
   }
-  if (peer.is_gateway && observe_contact_ && is_one_of<proto::GetClusterRecordRequest>(method_id)) observe_contact_(*link);
+  if (peer.is_gateway && observe_contact_ && is_one_of<proto::GetClusterRecordRequest>(method_id))
+    observe_contact_(*link);
   if (const std::optional<std::string> change = describe_change(method_id, body, get_pool_name_)) {
     log_info("audit: caller={} address={} requests: {}", peer.name.empty() ? "unnamed" : peer.name,
              link->get_peer_address(), *change);

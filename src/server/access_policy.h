@@ -14,8 +14,11 @@ class ServerAccessPolicy final : public rpc::AccessPolicy {
   // Called when a gateway asks for the cluster record.
   using ContactObserver = std::function<void(const rpc::Link&)>;
 
-  ServerAccessPolicy(GenerationLookup get_generation, PoolNameLookup get_pool_name, ContactObserver observe_contact = nullptr)
-      : get_generation_(std::move(get_generation)), get_pool_name_(std::move(get_pool_name)), observe_contact_(std::move(observe_contact)) {}
+  ServerAccessPolicy(GenerationLookup get_generation, PoolNameLookup get_pool_name,
+                     ContactObserver observe_contact = nullptr)
+      : get_generation_(std::move(get_generation)),
+        get_pool_name_(std::move(get_pool_name)),
+        observe_contact_(std::move(observe_contact)) {}
 
   Status admit_peer(const rpc::PeerIdentity& peer) const override;
   Status admit_request(const rpc::LinkPtr& link, uint32_t method_id, ByteSpan body) const override;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/names.h"
 #include "directory/directory.pb.h"
 #include "membership/gateway_access.h"
 #include "pool/recovery.pb.h"
@@ -45,8 +46,10 @@ Description describe_request(const proto::CreatePoolRequest& request) {
   return request.is_dry_run() ? Description() : "pool create pool=" + request.name();
 }
 
-std::string describe_limits(const auto& change) {
-  return (change.has_max_iops() ? fmt::format(" max_iops={}", change.max_iops()) : "") +
+std::string describe_settings(const auto& change) {
+  std::string labels;
+  for (const proto::Label& label : change.labels()) labels += " label=" + quote_text(label.key() + "=" + label.value());
+  return labels + (change.has_max_iops() ? fmt::format(" max_iops={}", change.max_iops()) : "") +
          (change.has_max_bandwidth() ? fmt::format(" max_bandwidth={}", change.max_bandwidth()) : "");
 }
 
@@ -58,8 +61,8 @@ Description describe_request(const proto::SetPoolTargetRequest& request) {
   if (request.has_copies()) fields += fmt::format(" copies={}", request.copies());
   if (request.has_write_percent()) fields += fmt::format(" write_percent={}", request.write_percent());
   if (request.has_request_bytes()) fields += fmt::format(" request_bytes={}", request.request_bytes());
-  fields += describe_limits(request);
-  return fields.empty() ? Description() : "pool set" + fields;
+  fields += describe_settings(request);
+  return fields.empty() || request.is_dry_run() ? Description() : "pool set" + fields;
 }
 
 Description describe_request(const proto::RecoverPoolRequest& /*request*/) { return "cluster recover"; }
@@ -70,11 +73,11 @@ Description describe_request(const proto::DeletePoolRequest& request) {
 
 Description describe_request(const proto::CreateVolumeRequest& request) {
   return fmt::format("volume create volume={} size_bytes={}{}", request.name(), request.size_bytes(),
-                     describe_limits(request.settings()));
+                     describe_settings(request.settings()));
 }
 
 Description describe_request(const proto::SetVolumeRequest& request) {
-  return fmt::format("volume set volume={}{}", request.name(), describe_limits(request.settings()));
+  return fmt::format("volume set volume={}{}", request.name(), describe_settings(request.settings()));
 }
 
 Description describe_request(const proto::ResizeVolumeRequest& request) {

@@ -8,7 +8,8 @@
 
 namespace fedpool::server {
 
-// The gateways that have recently asked this server for the cluster record. Each running one asks some server every 5 s.
+// The gateways that have recently asked this server for the cluster record. Each running one asks some server every 5
+// s.
 class GatewayContacts {
  public:
   void record_contact(const rpc::Link& link, TimePoint now) {

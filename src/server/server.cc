@@ -218,8 +218,9 @@ class StorageServer final : public Server {
     recovery_service_.emplace(*context_, *agent_, *pool_service_, *store_);
     status_relay_ = pool::serve_status_relay(runtime_, *endpoint_);
     market_registrations_ = market::serve_market(*endpoint_, runtime_.get_random(), *ledger_);
-    server_registrations_ = rpc::serve_methods<proto::SetGatewayGenerationRequest, proto::ListGatewaysRequest, proto::AnnounceStopRequest>(
-        *endpoint_, [this](auto request) { return handle_request(std::move(request)); });
+    server_registrations_ =
+        rpc::serve_methods<proto::SetGatewayGenerationRequest, proto::ListGatewaysRequest, proto::AnnounceStopRequest>(
+            *endpoint_, [this](auto request) { return handle_request(std::move(request)); });
     name_guard_.emplace(runtime_, *endpoint_, *membership_,
                         NameGuardOptions{ref_, [this] { return agent_->is_empty(); }, options_.handle_fatal_error});
     confirm_registration_ = endpoint_->serve<proto::ConfirmDiskRequest>(
@@ -351,7 +352,7 @@ class StorageServer final : public Server {
   ServerAccessPolicy access_policy_{
       [this](const std::string& name) { return membership_->get_gateway_generation(name); },
       [this](PoolId pool_id) { return get_pool_name(pool_id); },
-[this](const rpc::Link& link) { gateway_contacts_.record_contact(link, runtime_.get_time()); }};
+      [this](const rpc::Link& link) { gateway_contacts_.record_contact(link, runtime_.get_time()); }};
   bool is_oversold_ = false;
   std::unique_ptr<shaper::Shaper> shaper_;
   std::unique_ptr<store::Store> store_;

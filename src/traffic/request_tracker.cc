@@ -62,7 +62,8 @@ void RequestTracker::record_request(PendingRequest& request, const Status& statu
   request.path.set_latency(latency);
   stages_.add_request(request.is_write(), latency, request.path.times);
   reporter_.record_request({request.is_write(), request.io_units, latency, request.is_within_budget(),
-                            !status.ok() && !absl::IsNotFound(status), request.budget.get_volume_id(), status.ok() ? request.payload_bytes : 0, &request.path});
+                            !status.ok() && !absl::IsNotFound(status), request.budget.get_volume_id(),
+                            status.ok() ? request.payload_bytes : 0, &request.path});
   if (status.ok() || now < next_error_log_time_) return;
   next_error_log_time_ = now + kErrorLogInterval;
   log_warning("a {} in pool {} failed: {}", request.is_write() ? "write" : "read", pool_name_, get_message(status));

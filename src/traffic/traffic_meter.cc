@@ -78,7 +78,8 @@ proto::ReportTrafficRequest TrafficMeter::take_report() {
     source.set_id(std::get<uint64_t>(key));
     source.set_count(count);
   }
-  if (!late.sources().empty()) pool::add_late_requests(*counts_.mutable_late_requests(), late, pool::kMaxReportedSourceCount);
+  if (!late.sources().empty())
+    pool::add_late_requests(*counts_.mutable_late_requests(), late, pool::kMaxReportedSourceCount);
   for (uint32_t index = 0; index < units_by_shard_.size(); ++index) {
     if (units_by_shard_[index] > 0) (*counts_.mutable_shard_units())[index] = units_by_shard_[index];
   }

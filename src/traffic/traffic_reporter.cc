@@ -28,7 +28,8 @@ void add_report_counts(proto::ReportTrafficRequest& report, const proto::ReportT
   report.set_latency_sum_us(report.latency_sum_us() + added.latency_sum_us());
   report.set_has_stalled(report.has_stalled() || added.has_stalled());
   pool::add_counts(*report.mutable_latency_counts(), added.latency_counts(), pool::kLatencyBucketCount);
-  if (added.has_late_requests()) pool::add_late_requests(*report.mutable_late_requests(), added.late_requests(), pool::kMaxReportedSourceCount);
+  if (added.has_late_requests())
+    pool::add_late_requests(*report.mutable_late_requests(), added.late_requests(), pool::kMaxReportedSourceCount);
 }
 
 }  // namespace
@@ -47,7 +48,8 @@ TrafficReporter::TrafficReporter(Runtime& runtime, const rpc::RoundTripEstimator
 void TrafficReporter::record_request(const RequestSample& sample) {
   if (meter_.is_empty()) changed_.notify_all();
   meter_.record_request(sample, target_p99_);
-  if (sample.transferred_bytes > 0) usage_.record_request(sample.volume_id, sample.is_write, sample.transferred_bytes, sample.latency);
+  if (sample.transferred_bytes > 0)
+    usage_.record_request(sample.volume_id, sample.is_write, sample.transferred_bytes, sample.latency);
 }
 
 void TrafficReporter::record_overdue_request() {
@@ -84,7 +86,8 @@ void TrafficReporter::remove_connection(VolumeId volume_id) {
 
 void TrafficReporter::flush_usage() {
   flush_end_time_ = runtime_.get_time() + kFlushTimeout;
-  if (!usage_.is_recorded()) request_prompt_report();
+  usage_.start_flush();
+  if (!usage_.is_flushed()) request_prompt_report();
 }
 
 Task<> TrafficReporter::wait_for_usage() {
@@ -99,10 +102,12 @@ void TrafficReporter::request_prompt_report() {
 Task<> TrafficReporter::run_reports() {
   // An empty report follows the last one with requests, so that the manager can tell idleness from a stall.
   while (true) {
-    const TimePoint idle_end_time = connection_counts_.empty() && undelivered_.empty() && unrecorded_.empty() && usage_.is_recorded()
-                                        ? TimePoint::max()
-                                        : runtime_.get_time() + pool::kAttachmentReportInterval - kReportInterval;
-    while (!has_traffic_ && !is_report_urgent_ && !is_flushing_usage() && meter_.is_empty() && blocking_grant_ids_.empty() &&
+    const TimePoint idle_end_time =
+        connection_counts_.empty() && undelivered_.empty() && unrecorded_.empty() && usage_.is_recorded()
+            ? TimePoint::max()
+            : runtime_.get_time() + pool::kAttachmentReportInterval - kReportInterval;
+    while (!has_traffic_ && !is_report_urgent_ && !is_flushing_usage() && meter_.is_empty() &&
+           blocking_grant_ids_.empty() &&
            (was_delivered_ || (connection_counts_.empty() && delivered_sequence_ >= detachment_sequence_))) {
       if (!co_await changed_.wait_until(idle_end_time)) break;
     }
@@ -120,7 +125,9 @@ Task<TimePoint> TrafficReporter::wait_for_interval_end() {
       runtime_.get_time() + round_trip_.extend_delay(kMinReportInterval, rpc::kTimeoutRoundTripCount);
   const TimePoint deadline = std::max(blocking_deadline, runtime_.get_time() + kReportInterval);
   while (!is_report_urgent_) {
-    if (!co_await changed_.wait_until(blocking_grant_ids_.empty() && !is_flushing_usage() ? deadline : blocking_deadline)) break;
+    if (!co_await changed_.wait_until(blocking_grant_ids_.empty() && !is_flushing_usage() ? deadline
+                                                                                          : blocking_deadline))
+      break;
   }
   // Each report lists every attached volume, so a burst of attachments must share reports.
   if (is_report_urgent_) co_await sleep_for(runtime_, connection_counts_.size() * 20us);
@@ -130,7 +137,8 @@ Task<TimePoint> TrafficReporter::wait_for_interval_end() {
 
 proto::ReportTrafficRequest TrafficReporter::take_report(Duration interval, Duration stall) {
   // Requests wait in the clients and the sockets during a stall, where no latency is measured.
-  if (stall > std::max(kMinStall, target_p99_)) meter_.record_delayed_requests(std::llround(request_rate_ * to_seconds(stall - target_p99_)));
+  if (stall > std::max(kMinStall, target_p99_))
+    meter_.record_delayed_requests(std::llround(request_rate_ * to_seconds(stall - target_p99_)));
   proto::ReportTrafficRequest report = meter_.take_report();
   report.set_session_id(session_id_);
   report.set_sequence(++sequence_);
@@ -153,7 +161,7 @@ Task<> TrafficReporter::deliver_report(proto::ReportTrafficRequest report) {
   proto::ReportTrafficRequest request = report;
   for (const UndeliveredReport& earlier : included)
     (*request.add_undelivered_reports() = earlier.report).set_age_us((now - earlier.end_time) / 1us);
-  if (const proto::UsageBatch* batch = was_delivered_ ? usage_.get_batch(now, is_flushing_usage()) : nullptr)
+  if (const proto::UsageBatch* batch = was_delivered_ ? usage_.get_batch(now) : nullptr)
     *request.mutable_usage() = *batch;
   const Receipt receipt = co_await send_report_(std::move(request));
   if (receipt) usage_.confirm_batch(receipt->usage_sequence());

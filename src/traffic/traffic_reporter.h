@@ -61,7 +61,7 @@ class TrafficReporter {
   Task<> deliver_report(proto::ReportTrafficRequest report);
   void add_undelivered_reports(std::deque<UndeliveredReport> reports);
   void request_prompt_report();
-  [[nodiscard]] bool is_flushing_usage() const { return !usage_.is_recorded() && runtime_.get_time() < flush_end_time_; }
+  [[nodiscard]] bool is_flushing_usage() const { return !usage_.is_flushed() && runtime_.get_time() < flush_end_time_; }
 
   Runtime& runtime_;
   const rpc::RoundTripEstimator& round_trip_;

@@ -29,13 +29,13 @@ void UsageMeter::record_request(VolumeId volume_id, bool is_write, uint64_t byte
   volume.latencies.add_sample(to_seconds(latency) * 1e6);
 }
 
-const proto::UsageBatch* UsageMeter::get_batch(TimePoint now, bool is_urgent) {
+const proto::UsageBatch* UsageMeter::get_batch(TimePoint now) {
   if (batch_) return &*batch_;
   if (changed_ids_.empty()) return nullptr;
   if (!due_time_) due_time_ = now + kBatchInterval;
-  if (is_urgent || now >= *due_time_) {
+  if (now >= *due_time_) {
     due_time_ = now + kBatchInterval;
-    due_count_ = changed_ids_.size();
+    start_flush();
     absl::erase_if(volumes_, [&](const auto& entry) {
       return entry.second.usage.volume_id() == 0 && now > *entry.second.batch_time + kLatencyLifetime;
     });

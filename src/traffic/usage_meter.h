@@ -20,8 +20,11 @@ class UsageMeter {
   void record_request(VolumeId volume_id, bool is_write, uint64_t byte_count, Duration latency);
   // Whether the pool's state has every request.
   [[nodiscard]] bool is_recorded() const { return !batch_ && changed_ids_.empty(); }
-  // Returns the unconfirmed batch, or a new one if that is due or `is_urgent`, or null.
-  const proto::UsageBatch* get_batch(TimePoint now, bool is_urgent);
+  // Makes the requests so far due, and is_flushed() false until the pool's state has them.
+  void start_flush() { due_count_ = changed_ids_.size(); }
+  [[nodiscard]] bool is_flushed() const { return !batch_ && due_count_ == 0; }
+  // Returns the unconfirmed batch, or a new one if that is due, or null.
+  const proto::UsageBatch* get_batch(TimePoint now);
   void confirm_batch(uint64_t recorded_sequence);
 
  private:
@@ -37,7 +40,7 @@ class UsageMeter {
   std::deque<VolumeId> changed_ids_;  // Oldest first.
   std::optional<proto::UsageBatch> batch_;
   std::optional<TimePoint> due_time_;
-  size_t due_count_ = 0;  // Of changed_ids_, that did not fit in the previous batch.
+  size_t due_count_ = 0;  // Of the first of changed_ids_.
 };
 
 }  // namespace fedpool::traffic

@@ -54,7 +54,9 @@ class Manager {
   ResponseTask<proto::DeletePoolRequest> handle_request(proto::DeletePoolRequest request);
   ResponseTask<proto::DeleteVolumeRequest> handle_request(proto::DeleteVolumeRequest request);
   ResponseTask<proto::ListAttachmentsRequest> handle_request(proto::ListAttachmentsRequest request);
-  ResponseTask<proto::GetUsageRequest> handle_request(proto::GetUsageRequest request) { return usage_.get_usage(std::move(request)); }
+  ResponseTask<proto::GetUsageRequest> handle_request(proto::GetUsageRequest request) {
+    return usage_.get_usage(std::move(request));
+  }
   ResponseTask<proto::RelayTrafficRequest> handle_request(proto::RelayTrafficRequest request);
   ResponseTask<proto::ReportQuorumReturnRequest> handle_request(proto::ReportQuorumReturnRequest request);
   ResponseTask<proto::ResolveNamesRequest> handle_request(proto::ResolveNamesRequest request);

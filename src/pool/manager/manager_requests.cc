@@ -141,7 +141,8 @@ ResponseTask<proto::ListAttachmentsRequest> Manager::handle_request(proto::ListA
   const bool may_omit_attachments = has_silent_majority_ || gateways_.has_unknown_attachments();
   const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name());
   if (volume != nullptr || request.volume_name().empty()) {
-    const auto attachments = gateways_.list_attachments(context_.get_time(), volume != nullptr ? std::optional(VolumeId{volume->volume_id()}) : std::nullopt);
+    const auto attachments = gateways_.list_attachments(
+        context_.get_time(), volume != nullptr ? std::optional(VolumeId{volume->volume_id()}) : std::nullopt);
     response.mutable_attachments()->Add(attachments.begin(), attachments.end());
   }
   // A known attachment is worth more than an unknown list.
@@ -196,6 +197,10 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   update_target_p99();
   proto::SetPoolTargetRequest::Response response;
   *response.mutable_target() = context_.state.get_target();
+  if (request.is_dry_run()) {
+    *response.mutable_target() = merge_target(response.target(), request);
+    co_return response;
+  }
   for (auto& [server_id, member] : context_.observations.members) member.rejections.clear();
   for (ShardProgress& progress : context_.observations.shards) progress.replica_auctions = {};
   // A request without an identifier only reads the target.

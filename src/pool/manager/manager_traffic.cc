@@ -81,7 +81,8 @@ proto::LateRequests name_late_sources(const ManagerContext& context, const proto
   proto::LateRequests named;
   if (reported.counts().empty()) return named;
   *named.mutable_counts() = reported.counts();
-  const auto add_source = [&](proto::LateCause cause, proto::LateSource::Kind kind, const std::string& name, uint64_t count) {
+  const auto add_source = [&](proto::LateCause cause, proto::LateSource::Kind kind, const std::string& name,
+                              uint64_t count) {
     proto::LateSource& source = *named.add_sources();
     source.set_cause(cause);
     source.set_kind(kind);

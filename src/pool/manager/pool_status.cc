@@ -21,7 +21,9 @@ constexpr int kMaxListedMoveCount = 32;
 constexpr size_t kMaxListedNameCount = 4;
 constexpr uint32_t kCrashLoopRestartCount = 3;
 // By proto::LateCause.
-constexpr auto kLateRemedies = std::to_array<const char*>({"look for a slow or oversold disk", "look for a nearly full disk", "look for a busy network or host", "check the CPU of the gateway's host", "look for failing servers, or a volume on several gateways"});
+constexpr auto kLateRemedies = std::to_array<const char*>(
+    {"look for a slow or oversold disk", "look for a nearly full disk", "look for a busy network or host",
+     "check the CPU of the gateway's host", "look for failing servers, or a volume on several gateways"});
 
 using NameSet = std::set<std::string>;
 
@@ -351,11 +353,13 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
   status.set_pool_id(state.get_header().pool_id());
   status.set_name(state.get_header().name());
   *status.mutable_target() = state.get_target();
+  *status.mutable_labels() = state.get_header().labels();
   for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
     proto::VolumeStatus& volume_status = *status.add_volumes();
     volume_status.set_name(volume.name());
     volume_status.set_size_bytes(volume.size_bytes());
     volume_status.set_volume_id(volume.volume_id());
+    *volume_status.mutable_labels() = volume.labels();
     volume_status.set_max_iops(volume.max_iops());
     volume_status.set_max_bandwidth(volume.max_bandwidth());
   }
@@ -433,12 +437,16 @@ void add_traffic(proto::PoolStatus& status, const TrafficSummary& traffic) {
   }
   if (!traffic.has_missed_p99()) return;
   const std::vector<proto::LateCause> causes = list_late_causes(status.late_requests());
-  const std::string explanation = causes.empty() ? "they still wait for a quorum, a slow disk or a slow network"
-      : fmt::format("{}; {}", describe_late_cause(status.late_requests(), causes.front()), kLateRemedies[causes.front()]);
-  add_reason(status, proto::POOL_STATE_DEGRADED,
-             fmt::format("the p99 is missed: {} of {} requests within the budget took over {} in the last {}: {}, or raise --p99",
-                         format_count(traffic.late_count), format_count(traffic.within_budget_count),
-                         format_duration(status.target().p99_us() * 1us), window, explanation));
+  const std::string explanation =
+      causes.empty() ? "they still wait for a quorum, a slow disk or a slow network"
+                     : fmt::format("{}; {}", describe_late_cause(status.late_requests(), causes.front()),
+                                   kLateRemedies[causes.front()]);
+  add_reason(
+      status, proto::POOL_STATE_DEGRADED,
+      fmt::format(
+          "the p99 is missed: {} of {} requests within the budget took over {} in the last {}: {}, or raise --p99",
+          format_count(traffic.late_count), format_count(traffic.within_budget_count),
+          format_duration(status.target().p99_us() * 1us), window, explanation));
 }
 
 std::string get_evacuation_blocked_reason(const ReplicatedState& state, const Observations& observations,

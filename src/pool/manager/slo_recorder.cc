@@ -31,7 +31,8 @@ proto::SloTotals make_totals(const proto::ReportTrafficRequest& report) {
 SloRecorder::SloRecorder(const proto::SloHistory& recorded)
     : first_open_index_(get_end_time(recorded) / kSloWindow), first_own_index_(first_open_index_) {}
 
-void SloRecorder::add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes, const proto::LateRequests& late) {
+void SloRecorder::add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes,
+                             const proto::LateRequests& late) {
   if (!has_requests(report)) return;
   const Duration interval = to_duration(report.interval_us());
   const Duration start_time = end_time - interval;
@@ -84,7 +85,8 @@ proto::SloHistory SloRecorder::take_windows(Duration time) {
       period.set_met_count(1);
     }
     if (!window.late_requests.counts().empty())
-      add_late_requests(*period.mutable_late_requests(), window.late_requests, period.missed_count() > 0 ? kMaxShownSourceCount : 0);
+      add_late_requests(*period.mutable_late_requests(), window.late_requests,
+                        period.missed_count() > 0 ? kMaxShownSourceCount : 0);
     *window.totals.mutable_late_counts() = window.late_requests.counts();
     window.totals.set_met_count(period.met_count());
     window.totals.set_missed_count(period.missed_count());

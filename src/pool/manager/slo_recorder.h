@@ -15,7 +15,8 @@ class SloRecorder {
 
   // The report's interval ended at `end_time`. `causes` applies if one of its windows is missed.
   // `late` replaces its late_requests.
-  void add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes, const proto::LateRequests& late = {});
+  void add_report(const proto::ReportTrafficRequest& report, Duration end_time, uint32_t causes,
+                  const proto::LateRequests& late = {});
   // Makes each window between the two times a missed one.
   void add_gateway_outage(Duration start_time, Duration end_time);
   // Returns the windows that ended by `time`, with the requests of the reports that ended in them.

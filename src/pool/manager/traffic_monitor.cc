@@ -40,12 +40,16 @@ bool TrafficSummary::has_recurring_errors() const {
 bool TrafficMonitor::set_target_p99(TimePoint now, uint64_t p99_us) {
   const uint64_t previous_us = std::exchange(target_p99_us_, p99_us);
   if (previous_us == 0 || p99_us <= previous_us) return false;
-  for (Sample& sample : counts_by_second_) {sample.traffic.late_count = sample.traffic.within_budget_count = 0; sample.late_requests.Clear();}
+  for (Sample& sample : counts_by_second_) {
+    sample.traffic.late_count = sample.traffic.within_budget_count = 0;
+    sample.late_requests.Clear();
+  }
   raise_time_ = now;
   return true;
 }
 
-void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count, const proto::LateRequests& late) {
+void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count,
+                                const proto::LateRequests& late) {
   std::erase_if(rates_by_gateway_, [&](const auto& entry) { return now > entry.second.time + kRateLifetime; });
   GatewayRate& rate = rates_by_gateway_.try_emplace(report.gateway_id(), GatewayRate{{now}}).first->second;
   rate.pending_units += report.read_units() + report.write_units();
@@ -64,7 +68,8 @@ void TrafficMonitor::add_report(TimePoint now, const proto::ReportTrafficRequest
   // A gateway learns of a raise only from the response to a report.
   if (now > raise_time_ + kRateLifetime || report.max_latency_us() > target_p99_us_) {
     counts.late_count += report.late_count();
-    if (!late.counts().empty()) add_late_requests(counts_by_second_.back().late_requests, late, kMaxReportedSourceCount);
+    if (!late.counts().empty())
+      add_late_requests(counts_by_second_.back().late_requests, late, kMaxReportedSourceCount);
   }
   counts.error_count += report.error_count();
   if (report.read_count() + report.write_count() > report.error_count()) {

@@ -45,7 +45,8 @@ class TrafficMonitor {
   // A raise discards the late counts, which refer to the former target. Returns whether this is one.
   bool set_target_p99(TimePoint now, uint64_t p99_us);
   // `late` replaces the report's late_requests.
-  void add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count, const proto::LateRequests& late = {});
+  void add_report(TimePoint now, const proto::ReportTrafficRequest& report, size_t shard_count,
+                  const proto::LateRequests& late = {});
   // Covers the last kLatencyWindow.
   [[nodiscard]] proto::LateRequests get_late_requests(TimePoint now) const;
   [[nodiscard]] TrafficSummary get_summary(TimePoint now) const;

@@ -9,6 +9,7 @@
 #include "base/names.h"
 #include "base/quantity.h"
 #include "pool/snapshots/snapshot_commands.h"
+#include "pool/state/labels.h"
 #include "pool/state/shard_plan.h"
 #include "pool/state/shard_queries.h"
 #include "pool/state/validation.h"
@@ -177,6 +178,7 @@ void merge_limits(auto& limits, const auto& change) {
 
 Status apply_settings(proto::VolumeLayout& volume, const proto::VolumeSettings& settings) {
   merge_limits(volume, settings);
+  FEDPOOL_RETURN_IF_ERROR(merge_labels(*volume.mutable_labels(), settings.labels()));
   return validate_limits(volume.max_iops(), volume.max_bandwidth());
 }
 
@@ -254,7 +256,13 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   const proto::PoolTarget target = merge_target(state.get_target(), request);
   FEDPOOL_RETURN_IF_ERROR(validate_target(target));
   Result<proto::PoolCommand> command = make_target_command(state, target, choose_shard_count(target));
-  if (!command.ok() || !command->has_header()) return command;
+  FEDPOOL_RETURN_IF_ERROR(command.status());
+  if (!request.labels().empty()) {
+    if (!command->has_header()) command = make_header_command(state, "labels_changed", "the labels have changed");
+    command->mutable_header()->set_target_change_count(state.get_header().target_change_count() + 1);
+    FEDPOOL_RETURN_IF_ERROR(merge_labels(*command->mutable_header()->mutable_labels(), request.labels()));
+  }
+  if (!command->has_header() || request.is_dry_run()) return proto::PoolCommand();
   if (request.has_target_change_count() && request.target_change_count() != state.get_header().target_change_count()) {
     return absl::AbortedError(fmt::format(
         "another request has changed the target of pool {} meanwhile; check the target", state.get_header().name()));

@@ -23,7 +23,8 @@ void add_late_requests(proto::LateRequests& total, const proto::LateRequests& ad
   for (const auto* sources : {&total.sources(), &added.sources()}) {
     for (const proto::LateSource& source : *sources) {
       if (!proto::LateCause_IsValid(source.cause()) || !proto::LateSource::Kind_IsValid(source.kind())) continue;
-      const auto [entry, is_new] = merged.try_emplace({source.cause(), source.kind(), source.id(), source.name()}, source);
+      const auto [entry, is_new] =
+          merged.try_emplace({source.cause(), source.kind(), source.id(), source.name()}, source);
       if (!is_new) entry->second.set_count(entry->second.count() + source.count());
     }
   }
@@ -56,7 +57,8 @@ std::string describe_late_cause(const proto::LateRequests& late, proto::LateCaus
     std::vector<std::string> names;
     for (const proto::LateSource& source : late.sources()) {
       if (source.cause() != cause || source.kind() != kind) continue;
-      names.push_back(source.count() >= late_count ? source.name() : source.name() + ": " + format_count(source.count()));
+      names.push_back(source.count() >= late_count ? source.name()
+                                                   : source.name() + ": " + format_count(source.count()));
     }
     if (!names.empty()) clauses.push_back(fmt::format("{} {}", kSourceKindNames[kind], fmt::join(names, ", ")));
   }

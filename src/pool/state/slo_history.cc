@@ -37,7 +37,8 @@ void merge_slo_period(proto::SloPeriod& period, const proto::SloPeriod& added) {
   period.set_met_count(period.met_count() + added.met_count());
   period.set_missed_count(period.missed_count() + added.missed_count());
   period.set_causes(period.causes() | added.causes());
-  if (added.has_late_requests()) add_late_requests(*period.mutable_late_requests(), added.late_requests(), kMaxShownSourceCount);
+  if (added.has_late_requests())
+    add_late_requests(*period.mutable_late_requests(), added.late_requests(), kMaxShownSourceCount);
 }
 
 void append_slo_history(proto::SloHistory& history, const proto::SloHistory& added) {

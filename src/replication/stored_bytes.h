@@ -4,6 +4,7 @@
 
 #include "replication/member.h"
 #include "replication/stored_bytes.pb.h"
+#include "rpc/method_set.h"
 
 namespace fedpool::replication {
 

@@ -105,7 +105,9 @@ paths:
     put:
       operationId: startDrain
       summary: Start moving all data off a server.
+      parameters: [{$ref: "#/components/parameters/dryRun"}]
       responses:
+        "200": {$ref: "#/components/responses/DrainAssessment"}
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -159,7 +161,9 @@ paths:
     put:
       operationId: startRackDrain
       summary: Start moving all data off the running servers of a rack.
+      parameters: [{$ref: "#/components/parameters/dryRun"}]
       responses:
+        "200": {$ref: "#/components/responses/DrainAssessment"}
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -201,7 +205,9 @@ paths:
     put:
       operationId: startHostDrain
       summary: Start moving all data off the running servers of a host.
+      parameters: [{$ref: "#/components/parameters/dryRun"}]
       responses:
+        "200": {$ref: "#/components/responses/DrainAssessment"}
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
     delete:
@@ -257,7 +263,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: setPoolTarget
-      summary: Change some fields of the target.
+      summary: Change some fields of the target, or labels.
+      parameters:
+        - name: dry_run
+          in: query
+          description: Only check. Fails with 409 if the servers would not grant the change; the header Fedpool-Warning may warn.
+          schema: {type: boolean}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Target"}}}
@@ -294,6 +305,16 @@ paths:
         "200":
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/SloReport"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/usage:
+    parameters: [{$ref: "#/components/parameters/pool"}]
+    get:
+      operationId: listVolumeUsage
+      summary: List the stored bytes and the requests of each volume.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/VolumeUsage"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}/volumes:
     parameters: [{$ref: "#/components/parameters/pool"}]
@@ -367,6 +388,15 @@ paths:
       summary: Revoke a credential and disconnect its clients.
       responses:
         "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/gateways:
+    get:
+      operationId: listGateways
+      summary: List the gateways that have run in the last 30 s. Asks every running server.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Gateway"}}}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/gateways/{gateway}/credential:
     parameters: [{$ref: "#/components/parameters/gateway"}]
@@ -447,6 +477,9 @@ components:
     Age: {description: Whole seconds since the gateway asked the cluster for these values., schema: {type: integer}}
     Link: {description: "The next page, if there is one, with rel=next.", schema: {type: string}}
   responses:
+    DrainAssessment:
+      description: The result of a dry run.
+      content: {application/json: {schema: {$ref: "#/components/schemas/DrainAssessment"}}}
     RecoveryPlan:
       description: Success.
       content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryPlan"}}}
@@ -483,6 +516,13 @@ components:
         request_bytes: {type: integer, description: "Largest usual request, 4096 to 1048576. The default of a new pool is 16384."}
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
+        labels: {$ref: "#/components/schemas/Labels"}
+    Labels:
+      type: object
+      description: >-
+        Keys are names, and values have up to 255 bytes; at most 1 KiB together. A request changes only the keys that it
+        has, and removes those whose value is null or empty. The labels of a pool are beside its target in a response.
+      additionalProperties: {type: string, nullable: true}
     MaxIops: {type: integer, description: "Limit of the requests per second, of any size, over all gateways. 0 is no limit, which a response omits."}
     MaxBandwidth: {type: integer, format: int64, description: "Limit of the bytes read and written per second, over all gateways. At least 4096; 0 is no limit, which a response omits."}
     NewTarget:
@@ -493,6 +533,7 @@ components:
         size_bytes: {type: integer, format: int64, description: "Rounded up to a multiple of 4096."}
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
+        labels: {$ref: "#/components/schemas/Labels"}
     NewVolume:
       allOf: [{$ref: "#/components/schemas/VolumeChange"}, {required: [size_bytes]}]
     Volume:
@@ -506,6 +547,7 @@ components:
         size_bytes: {type: integer, format: int64}
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
+        labels: {$ref: "#/components/schemas/Labels"}
         is_blocked: {type: boolean, description: "Only in a pool's status, and only if true: the volume has blocks in a shard that serves no writes, and perhaps no reads."}
     Attachment:
       type: object
@@ -515,9 +557,59 @@ components:
         address: {type: string}
         connection_count: {type: integer}
         report_age_ms: {type: integer}
-    VolumeDetails:
+    VolumeUsage:
+      description: >-
+        The counts cover the successful reads and writes with data since the volume's creation, and lag by about 10 s.
+        They and p99_ms are null while no manager answers.
       allOf:
         - {$ref: "#/components/schemas/Volume"}
+        - required: [labels, used_bytes, read_count, write_count, read_bytes, written_bytes, p99_ms]
+          properties:
+            used_bytes: {type: integer, format: int64, nullable: true, description: "Stored data with that of its snapshots, counted once. Null if no replica of a shard answers."}
+            read_count: {type: integer, format: int64, nullable: true}
+            write_count: {type: integer, format: int64, nullable: true}
+            read_bytes: {type: integer, format: int64, nullable: true}
+            written_bytes: {type: integer, format: int64, nullable: true}
+            p99_ms: {type: number, nullable: true, description: "Of about the last minute with traffic; 0 before the first request."}
+    Gateway:
+      type: object
+      required: [name, host, contact_age_ms, connection_count, pools]
+      properties:
+        name: {type: string}
+        host: {type: string, description: "The address from which it connects."}
+        contact_age_ms: {type: integer, description: "Up to about 5 s for a running gateway."}
+        connection_count: {type: integer, description: "Of its clients."}
+        pools: {$ref: "#/components/schemas/Strings"}
+    DrainAssessment:
+      type: object
+      required: [servers, pools, grant_count, used_bytes, shortfalls, warning]
+      properties:
+        servers: {$ref: "#/components/schemas/Strings"}
+        pools: {$ref: "#/components/schemas/Strings"}
+        grant_count: {type: integer}
+        used_bytes: {type: integer, format: int64}
+        shortfalls: {type: array, items: {type: string}, description: "What the other servers lack. Empty if the drain should finish."}
+        warning: {type: string, nullable: true, description: "Set if no headroom for the loss of a rack would remain."}
+    LateSources:
+      type: array
+      description: The three most frequent. Each count is a lower bound.
+      items: {type: object, required: [name, count], properties: {name: {type: string}, count: {type: integer}}}
+    LateRequests:
+      type: array
+      nullable: true
+      description: Completed requests within the budget that exceeded the target, most frequent cause first.
+      items:
+        type: object
+        required: [cause, count, servers, gateways, volumes]
+        properties:
+          cause: {type: string, enum: [device_queue, store, link, gateway, failover]}
+          count: {type: integer, format: int64}
+          servers: {$ref: "#/components/schemas/LateSources"}
+          gateways: {$ref: "#/components/schemas/LateSources"}
+          volumes: {$ref: "#/components/schemas/LateSources"}
+    VolumeDetails:
+      allOf:
+        - {$ref: "#/components/schemas/VolumeUsage"}
         - required: [attachments, shard_count]
           properties:
             shard_count: {type: integer, description: Over how many shards the volume is striped.}
@@ -562,6 +654,7 @@ components:
         start: {type: string, format: date-time}
         end: {type: string, format: date-time}
         windows_missed: {type: integer}
+        late_requests: {$ref: "#/components/schemas/LateRequests"}
         causes:
           type: array
           items:
@@ -575,6 +668,7 @@ components:
         windows_met: {type: integer}
         windows_missed: {type: integer}
         attainment: {type: number, nullable: true, description: "From 0 to 1. Null without traffic."}
+        late_requests: {$ref: "#/components/schemas/LateRequests"}
         misses: {type: array, items: {$ref: "#/components/schemas/SloMiss"}}
     Server:
       type: object
@@ -670,8 +764,8 @@ components:
           type: string
           nullable: true
           description: >-
-            Null during an election. Then delivered, used_bytes, min_copy_count, move_count and moves are null. If no
-            voter answers, so are standbys, granted, volumes, shard_count and counters, and the rest is as last known.
+            Null during an election. Then delivered, late_requests (of the last 30 s), used_bytes, min_copy_count, move_count and moves are null. If no
+            voter answers, so are labels, standbys, granted, volumes, shard_count and counters, and the rest is as last known.
         members: {$ref: "#/components/schemas/Strings"}
         standbys: {type: array, nullable: true, items: {type: string}}
         voters: {$ref: "#/components/schemas/Strings"}
@@ -681,6 +775,8 @@ components:
           nullable: true
           required: [capacity_bytes, iops]
           additionalProperties: {type: integer, format: int64}
+        labels: {type: object, nullable: true, additionalProperties: {type: string}}
+        late_requests: {$ref: "#/components/schemas/LateRequests"}
         delivered: {$ref: "#/components/schemas/Delivered"}
         used_bytes: {type: integer, format: int64, nullable: true, description: "Tenant data, counted once."}
         volumes: {type: array, nullable: true, items: {$ref: "#/components/schemas/Volume"}}
@@ -712,6 +808,10 @@ components:
       type: object
       required: [server_counts, advertised, granted, used_bytes, pool_counts, largest_rack_loss, racks, pools]
       properties:
+        state:
+          type: string
+          enum: [healthy, degraded, unavailable]
+          description: The worst state of a pool, and at best degraded while a server is down, unknown or on a faulty disk.
         server_counts: {$ref: "#/components/schemas/Counts"}
         maintenance_count: {type: integer, description: "Servers in a maintenance window, running or not."}
         no_host_record_count: {type: integer, description: "Running servers that cannot keep their host record."}

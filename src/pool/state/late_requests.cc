@@ -31,8 +31,8 @@ void add_late_requests(proto::LateRequests& total, const proto::LateRequests& ad
   std::vector<proto::LateSource> sources;
   sources.reserve(merged.size());
   for (auto& [key, source] : merged) sources.push_back(std::move(source));
-  std::ranges::stable_sort(sources, {}, [](const proto::LateSource& source) {
-    return std::tuple(source.cause(), source.kind(), ~source.count());
+  std::ranges::sort(sources, {}, [](const proto::LateSource& source) {
+    return std::tuple(source.cause(), source.kind(), ~source.count(), source.id(), std::string_view(source.name()));
   });
   total.clear_sources();
   std::map<std::pair<int, int>, int> kept_counts;
@@ -46,7 +46,7 @@ std::vector<proto::LateCause> list_late_causes(const proto::LateRequests& late) 
   for (int cause = 0; cause < proto::LateCause_ARRAYSIZE; ++cause) {
     if (get_late_count(late.counts(), cause) > 0) causes.push_back(static_cast<proto::LateCause>(cause));
   }
-  std::ranges::stable_sort(causes, std::greater(), [&](proto::LateCause cause) { return late.counts(cause); });
+  std::ranges::sort(causes, {}, [&](proto::LateCause cause) { return std::pair(~late.counts(cause), cause); });
   return causes;
 }
 

@@ -155,7 +155,7 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
 
 Status make_exit_status(int exit_code, const std::string& message) {
   Status status = absl::FailedPreconditionError(message);
-  status.SetPayload(kExitCodeKey, absl::Cord(std::to_string(exit_code)));
+  status.SetPayload(kExitCodeKey, absl::Cord(absl::string_view(std::to_string(exit_code))));
   return status;
 }
 

@@ -130,7 +130,20 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     assert api.send_request("GET", "pools/db/slo?since_s=60")["attainment"] is None
     api.send_request("PATCH", "pools/db/volumes/disk", {"size_bytes": 2 * MIB}, expected_status=204)
     assert api.send_request("GET", "pools/db/volumes")[0]["size_bytes"] == 2 * MIB
+    api.send_request("PATCH", "pools/db/volumes/disk", {"labels": {"a": "1", "b": "2"}}, expected_status=204)
+    api.send_request("PATCH", "pools/db/volumes/disk", {"labels": {"a": None}}, expected_status=204)
+    for labels in (["a"], {"a": 1}, {"a b": "1"}, {"a": "\n"}):
+        api.send_request("PATCH", "pools/db/volumes/disk", {"labels": labels}, expected_status=400)
+    [usage] = api.send_request("GET", "pools/db/usage")
+    assert (usage["labels"], usage["used_bytes"], usage["read_count"]) == ({"b": "2"}, 0, 0)
     api.send_request("DELETE", "pools/db/volumes/disk", expected_status=204)
+    assert api.send_request("PATCH", "pools/db?dry_run=true", {"iops": 500, "labels": {"a": "1"}})["iops"] == 500
+    api.send_request("PATCH", "pools/db?dry_run=true", {"copies": 5}, expected_status=409)
+    api.send_request("PATCH", "pools/db", {"labels": {"b": "2"}})
+    assert api.send_request("GET", "pools/db")["labels"] == {"b": "2"}
+    assert api.send_request("PUT", "racks/rack-1/drain?dry_run=true")["servers"] == ["server-1", "server-5"]
+    assert not api.send_request("GET", "servers/server-1/drain")["draining"]
+    wait_until(lambda: api.send_request("GET", "gateways"), "the gateway's contact with a server")
 
     assert api.send_request("PUT", "pools/db/credentials/host")["identity"] == "db+host"
     assert api.send_request("GET", "pools/db/credentials") == ["host"]

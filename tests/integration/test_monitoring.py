@@ -2,7 +2,9 @@
 
 import json
 import re
+import signal
 import subprocess
+import time
 import urllib.parse
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -65,10 +67,19 @@ def query_label(address: str, expression: str, label: str) -> set[str]:
 
 def test_metrics_are_well_formed_and_documented(cluster: LocalCluster) -> None:
     handle = nbd.NBD()
-    handle.connect_uri(cluster.create_volume("db"))
-    handle.pread(4096, 0)
+    handle.connect_uri(cluster.create_volume("db", p99="100ms"))
+
+    def cause_late_request() -> bool:
+        for _ in range(200):
+            handle.pread(4096, 0)
+            time.sleep(0.01)
+        cluster.send_signal("gateway", signal.SIGSTOP)
+        time.sleep(1.5)
+        cluster.send_signal("gateway", signal.SIGCONT)
+        return "recent_late_requests" in cluster.fetch_text("/metrics")
+
+    wait_until(cause_late_request, "the series of the late requests")
     handle.shutdown()
-    wait_until(lambda: cluster.fetch_text("/metrics/gateway"), "the first report")
     metrics = "".join(cluster.fetch_text(path) for path in ("/metrics", "/metrics/servers", "/metrics/gateway"))
     subprocess.run([PROMETHEUS_DIRECTORY / "promtool", "check", "metrics"], input=metrics, text=True, check=True)
     exported, documented, alerted = (

@@ -8,6 +8,7 @@
 #include "replication/replica_service.h"
 #include "replication/replication.pb.h"
 #include "replication/wire.h"
+#include "simulation/cluster/forwarding_store.h"
 
 namespace fedpool::simulation {
 
@@ -42,14 +43,14 @@ Task<Result<StoredCopies>> read_copies(store::BlockStore& store) {
 
 }  // namespace
 
-class DurabilityMonitor::RecordingStore final : public store::BlockStore {
+class DurabilityMonitor::RecordingStore final : public ForwardingStore {
  public:
   RecordingStore(const Simulation& simulation, const DurabilityMonitor& monitor, Disk& disk, store::BlockStore& store)
-      : simulation_(simulation),
+      : ForwardingStore(store),
+        simulation_(simulation),
         codec_(monitor.codec_),
         discard_observer_(monitor.discard_observer_),
-        disk_(disk),
-        store_(store) {}
+        disk_(disk) {}
 
   Task<Status> write_blocks(store::BlockWrite write) override {
     if (are_writes_irreversible) write.is_reversible = false;
@@ -87,39 +88,6 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
     co_return absl::OkStatus();
   }
 
-  Task<Result<ExtentList>> read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
-                                        size_t max_count) override {
-    return store_.read_extents(object_id, blocks, versions, max_count);
-  }
-  Task<Result<ExtentList>> read_prior_extents(ObjectId object_id, BlockRange blocks,
-                                              store::WriteFilter filter) override {
-    return store_.read_prior_extents(object_id, blocks, std::move(filter));
-  }
-  Task<Result<Extent>> read_first_prior_extent(ObjectId object_id, BlockRange blocks,
-                                               store::WriteFilter filter) override {
-    return store_.read_first_prior_extent(object_id, blocks, std::move(filter));
-  }
-  std::vector<VersionedRange> list_reversible_writes(ObjectId object_id) const override {
-    return store_.list_reversible_writes(object_id);
-  }
-  void expedite_writes() override { store_.expedite_writes(); }
-  bool release_versions(ObjectId object_id, VersionRange versions) override {
-    return store_.release_versions(object_id, versions);
-  }
-  Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
-    return store_.read_digest(object_id, blocks);
-  }
-  Task<Result<uint64_t>> count_data_bytes(ObjectId object_id, BlockRange blocks) override {
-    return store_.count_data_bytes(object_id, blocks);
-  }
-  store::ObjectSummary get_summary(ObjectId object_id) const override { return store_.get_summary(object_id); }
-  Version get_watermark(ObjectId object_id) const override { return store_.get_watermark(object_id); }
-  std::vector<GrantId> list_grants() const override { return store_.list_grants(); }
-  std::vector<VolumeId> list_volumes(GrantId grant_id) const override { return store_.list_volumes(grant_id); }
-  uint64_t get_capacity_bytes() const override { return store_.get_capacity_bytes(); }
-  uint64_t get_used_bytes() const override { return store_.get_used_bytes(); }
-  store::GrantUsage get_usage(GrantId grant_id) const override { return store_.get_usage(grant_id); }
-
  private:
   Task<Result<store::BlockData>> check_read(ObjectId object_id, BlockRange blocks,
                                             Task<Result<store::BlockData>> read) {
@@ -142,7 +110,6 @@ class DurabilityMonitor::RecordingStore final : public store::BlockStore {
   const SectorCodec& codec_;
   const DiscardObserver& discard_observer_;
   Disk& disk_;
-  store::BlockStore& store_;
 };
 
 class DurabilityMonitor::RecordingMetadata final : public store::MetadataStore {

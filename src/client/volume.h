@@ -80,6 +80,10 @@ class Volume {
   // Returns once the manager knows of the added connections, or an attempt to tell it has failed.
   virtual Task<> wait_for_attachment_report() { co_return; }
 
+  // Call right after a successful read or write that continues a client's request, so that the usage counts both as
+  // one.
+  virtual void join_request_part(bool /*is_write*/) {}
+
   // May grow when the volume is opened again.
   [[nodiscard]] virtual uint64_t get_size_bytes() const = 0;
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t length) = 0;

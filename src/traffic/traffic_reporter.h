@@ -34,6 +34,7 @@ class TrafficReporter {
   // Ends an idle period, because a request is pending.
   void resume_reports();
   void record_shard_units(uint32_t shard_index, double io_units) { meter_.record_shard_units(shard_index, io_units); }
+  void join_request_part(VolumeId volume_id, bool is_write) { usage_.join_request_part(volume_id, is_write); }
   void record_blocking_member(GrantId grant_id);
   void add_connection(VolumeId volume_id);
   void remove_connection(VolumeId volume_id);

@@ -29,6 +29,14 @@ void UsageMeter::record_request(VolumeId volume_id, bool is_write, uint64_t byte
   volume.latencies.add_sample(to_seconds(latency) * 1e6);
 }
 
+void UsageMeter::join_request_part(VolumeId volume_id, bool is_write) {
+  const auto volume = volumes_.find(volume_id);
+  if (volume == volumes_.end()) return;
+  proto::VolumeUsage& usage = volume->second.usage;
+  if (is_write && usage.write_count() > 0) usage.set_write_count(usage.write_count() - 1);
+  if (!is_write && usage.read_count() > 0) usage.set_read_count(usage.read_count() - 1);
+}
+
 const proto::UsageBatch* UsageMeter::get_batch(TimePoint now) {
   if (batch_) return &*batch_;
   if (changed_ids_.empty()) return nullptr;

@@ -18,6 +18,8 @@ class UsageMeter {
   explicit UsageMeter(uint64_t session_id) : session_id_(session_id) {}
 
   void record_request(VolumeId volume_id, bool is_write, uint64_t byte_count, Duration latency);
+  // Keeps the bytes of the latest request, but counts it as a part of an earlier one.
+  void join_request_part(VolumeId volume_id, bool is_write);
   // Whether the pool's state has every request.
   [[nodiscard]] bool is_recorded() const { return !batch_ && changed_ids_.empty(); }
   // Makes the requests so far due, and is_flushed() false until the pool's state has them.

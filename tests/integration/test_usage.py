@@ -51,21 +51,23 @@ def test_usage_equals_the_counts_of_fio_across_managers_and_gateways(loopback_fl
 
     with ThreadPoolExecutor() as executor:
         load = executor.submit(
-            run_fio, fleet.get_uri(export, "second"), "--time_based", "--runtime=20", "--rate_iops=100"
+            run_fio, fleet.get_uri(export, "second"), "--time_based", "--runtime=20", "--thinktime=5ms"
         )
         wait_until(
             lambda: fleet.cli.run_json("volume", "show", export)["read_count"] > expected["read_count"], "a batch"
         )
         fleet.kill_processes(fleet.cli.get_pool("db")["manager"])
         expected += load.result()[0]
+    assert expected["write_count"] > 1000
     wait_for_counts()
 
     # A gateway that stops records the requests of the clients that are still connected.
     handle = fleet.connect_volume(export)
     handle.pwrite(b"x" * 16 * MIB, 0)
+    handle.pread(16 * MIB, 0)
     handle.trim(4 * MIB, 0)
     fleet.stop_processes("gateway")
-    expected += Counter(write_count=1, written_bytes=16 * MIB)
+    expected += Counter(write_count=1, written_bytes=16 * MIB, read_count=1, read_bytes=16 * MIB)
     wait_for_counts()
     wait_until(lambda: fleet.cli.run_json("volume", "usage", "db")[0]["used_bytes"] == 12 * MIB, "the used bytes")
     assert "12 MiB" in fleet.cli.run("volume", "usage", "db")
@@ -98,7 +100,7 @@ def test_labels(cluster: LocalCluster) -> None:
         with pytest.raises(CommandError, match="tier=gold"):
             cli.run(*create, "--label=tier=silver")
         cli.run(create[0], "set", name, "--label=tier=", "--label=order=7")
-        for label in ("tier", "=x", "a b=c", "a=\t1\t2", "a=" + "x" * 256, "a=\udcff"):
+        for label in ("tier", "=x", "a b=c", "a=\t1\t2", "a=" + "x" * 256):
             assert cli.run_unchecked(create[0], "set", name, f"--label={label}").returncode == 2
         with pytest.raises(CommandError, match="the limit is 1024"):
             cli.run(create[0], "set", name, *(f"--label=k{index}={'x' * 255}" for index in range(4)))

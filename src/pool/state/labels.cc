@@ -23,9 +23,8 @@ Status validate_label(std::string_view key, const std::string& value) {
       boost::locale::conv::utf_to_utf<char>(value) == value) {
     return absl::OkStatus();
   }
-  return absl::InvalidArgumentError(
-      fmt::format("the value {} of label {} must be at most {} bytes of UTF-8 without control characters",
-                  quote_text(value), key, kMaxValueBytes));
+  return absl::InvalidArgumentError(fmt::format(
+      "the value of label {} must be at most {} bytes of UTF-8 without control characters", key, kMaxValueBytes));
 }
 
 }  // namespace

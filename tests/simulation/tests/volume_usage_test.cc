@@ -24,8 +24,9 @@ TEST_P(UsageUnderFaults, CountsEachSuccessfulRequestOnce) {
   TaskScope tenants;
   for (SimulatedGateway& gateway : cluster.get_gateways()) {
     tenants.spawn([&, &gateway = gateway]() -> Task<> {
-      for (uint64_t index = 0; !is_stopping; ++index) {
-        const uint64_t offset = index % 100 * 2 * kBlockBytes;
+      uint64_t index = 0;
+      while (!is_stopping) {
+        const uint64_t offset = index++ % 100 * 2 * kBlockBytes;
         const bool is_written =
             (co_await gateway.write("db", kDefaultVolumeName, offset, Buffer::copy_from(make_block(1)))).ok();
         write_count += is_written;

@@ -155,7 +155,7 @@ class VolumeCatalog {
   virtual Task<Result<std::shared_ptr<Snapshot>>> open_snapshot(ExportName /*name*/, std::string /*snapshot_name*/) {
     co_return absl::NotFoundError("this catalog has no snapshots");
   }
-  // Returns once the pools have recorded the usage of the volumes, or after two seconds. For a gateway that stops.
+  // Returns once the pools have recorded the usage of the volumes, or after two seconds without progress.
   virtual Task<> flush_usage() { co_return; }
   virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
   // Returns the export names without "POOL/". With `pool_id`, fails with kNotFound if the name belongs to another pool.

@@ -106,7 +106,7 @@ Task<> TrafficReporter::run_reports() {
         connection_counts_.empty() && undelivered_.empty() && unrecorded_.empty() && usage_.is_recorded()
             ? TimePoint::max()
             : runtime_.get_time() + pool::kAttachmentReportInterval - kReportInterval;
-    while (!has_traffic_ && !is_report_urgent_ && !is_flushing_usage() && meter_.is_empty() &&
+    while (!has_traffic_ && !is_report_urgent_ && usage_.is_flushed() && meter_.is_empty() &&
            blocking_grant_ids_.empty() &&
            (was_delivered_ || (connection_counts_.empty() && delivered_sequence_ >= detachment_sequence_))) {
       if (!co_await changed_.wait_until(idle_end_time)) break;
@@ -164,7 +164,8 @@ Task<> TrafficReporter::deliver_report(proto::ReportTrafficRequest report) {
   if (const proto::UsageBatch* batch = was_delivered_ ? usage_.get_batch(now) : nullptr)
     *request.mutable_usage() = *batch;
   const Receipt receipt = co_await send_report_(std::move(request));
-  if (receipt) usage_.confirm_batch(receipt->usage_sequence());
+  if (receipt && usage_.confirm_batch(receipt->usage_sequence()) && is_flushing_usage())
+    flush_end_time_ = runtime_.get_time() + kFlushTimeout;
   was_delivered_ = receipt.has_value();
   finished_sequence_ = std::max(finished_sequence_, report.sequence());
   report_finished_.notify_all();

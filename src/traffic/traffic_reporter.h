@@ -42,7 +42,7 @@ class TrafficReporter {
   Task<> wait_for_attachment_report();
   // Sends the volumes' usage now instead of with the next batch.
   void flush_usage();
-  // Returns once the pool's state has the usage, or the latest flush_usage() has timed out.
+  // Returns once the pool's state has the usage, or a flush has made no progress for two seconds.
   Task<> wait_for_usage();
 
  private:

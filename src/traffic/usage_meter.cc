@@ -62,8 +62,10 @@ const proto::UsageBatch* UsageMeter::get_batch(TimePoint now) {
   return &*batch_;
 }
 
-void UsageMeter::confirm_batch(uint64_t recorded_sequence) {
-  if (batch_ && batch_->sequence() <= recorded_sequence) batch_.reset();
+bool UsageMeter::confirm_batch(uint64_t recorded_sequence) {
+  if (!batch_ || batch_->sequence() > recorded_sequence) return false;
+  batch_.reset();
+  return true;
 }
 
 }  // namespace fedpool::traffic

@@ -27,7 +27,8 @@ class UsageMeter {
   [[nodiscard]] bool is_flushed() const { return !batch_ && due_count_ == 0; }
   // Returns the unconfirmed batch, or a new one if that is due, or null.
   const proto::UsageBatch* get_batch(TimePoint now);
-  void confirm_batch(uint64_t recorded_sequence);
+  // Returns whether that ends the unconfirmed batch.
+  bool confirm_batch(uint64_t recorded_sequence);
 
  private:
   struct Volume {

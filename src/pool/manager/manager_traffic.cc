@@ -101,8 +101,11 @@ proto::LateRequests name_late_sources(const ManagerContext& context, const proto
     }
   }
   // A request that waits for a quorum to return has asked no server.
+  const auto is_blocking = [&](const auto& grant) {
+    return context.observations.blocking_grants.contains(grant.first);
+  };
   for (const auto& [server_id, member] : members) {
-    if (anonymous_count > 0 && member.is_silent())
+    if (anonymous_count > 0 && (member.is_silent() || std::ranges::any_of(member.grants, is_blocking)))
       add_source(proto::LATE_CAUSE_FAILOVER, proto::LateSource::SERVER, member.peer.server.name(), anonymous_count);
   }
   for (const proto::LateCause cause : list_late_causes(reported))

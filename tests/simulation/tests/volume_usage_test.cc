@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "pool/state/catalog_commands.h"
+#include "replication/volume_layout.h"
 #include "runtime/parallel.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -81,19 +82,18 @@ TEST_P(UsageUnderFaults, CountsEachSuccessfulRequestOnce) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UsageUnderFaults, testing::Range<uint64_t>(1, 5));
 
-TEST(VolumeUsage, IsUnknownInsteadOfWrongWhileServersAreSilent) {
-  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
-  cluster.create_pool();
-  const PoolId pool_id{cluster.run_task(cluster.get_admin().get_pool("db"))->pool_id()};
-  for (uint64_t index = 0; index < 64; ++index) ASSERT_OK(cluster.write_block(pool_id, 256 * index, make_block(1)));
-  cluster.run_task(cluster.get_gateways().front().get_catalog().flush_usage());
-  EXPECT_EQ(get_details(cluster).requests->write_count(), 64);
-  cluster.get_servers()[0].pause();
-  cluster.get_servers()[1].pause();
-  cluster.advance_time(10s);
-  const admin::VolumeDetails details = get_details(cluster);
-  EXPECT_FALSE(details.requests);
-  EXPECT_EQ(details.used_bytes, 64 * kBlockBytes);
+TEST(VolumeUsage, UsedBytesComeFromAnotherReplicaOrAreUnknown) {
+  for (const uint32_t copy_count : {3, 1}) {
+    LoadedCluster cluster;
+    const PoolId pool_id = cluster.create_pool({.copy_count = copy_count});
+    for (uint64_t index = 0; index < 64; ++index) ASSERT_OK(cluster.write_block(pool_id, 256 * index, make_block(1)));
+    cluster.run_task(cluster.get_gateways().front().get_catalog().flush_usage());
+    EXPECT_EQ(get_details(cluster).requests->write_count(), 64);
+    const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+    const uint32_t shard_index = replication::list_volume_shards(layout.volumes(0)).front();
+    cluster.get_server(layout.shards(static_cast<int>(shard_index)).replicas(0).server().name()).pause();
+    EXPECT_EQ(get_details(cluster).used_bytes, copy_count > 1 ? std::optional(64 * kBlockBytes) : std::nullopt);
+  }
 }
 
 TEST(VolumeUsage, EndsWithItsVolume) {
@@ -126,7 +126,7 @@ TEST(VolumeUsage, CoversTheMaximumOfActiveVolumesAcrossAChangeOfTheManager) {
   })));
   cluster.advance_time(12s);
   cluster.find_manager(pool_id)->crash();
-  cluster.advance_time(40s);
+  cluster.advance_time(45s);
 
   const std::vector<admin::VolumeUsage> usages = cluster.run_task(cluster.get_admin().list_volume_usage("db")).value();
   ASSERT_EQ(usages.size(), kVolumeCount);

@@ -159,6 +159,7 @@ Task<Result<DrainAssessment>> AdminClient::assess_drain(ServerSelection selectio
     assessment.server_names.push_back(server.name());
     server_ids.insert(server.server_id());
   }
+  std::ranges::sort(assessment.server_names);
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await run_until_failure(runtime_, selected->size(), selected->size(), [&](size_t index) -> Task<Status> {
         const Result<DrainStatus> status = co_await get_drain_status((*selected)[index]);

@@ -29,8 +29,8 @@ TEST(PoolJson, UnknownValuesAreNull) {
               IsSupersetOf({"used_bytes", "standbys", "granted", "volumes", "shard_count", "counters"}));
   EXPECT_THAT(format_metrics(ClusterStatus{.pools = {pool}}), Not(HasSubstr("_total")));
   pool.mutable_counters();
-  EXPECT_THAT(list_null_keys(pool),
-              UnorderedElementsAre("manager", "delivered", "used_bytes", "min_copy_count", "move_count", "moves"));
+  EXPECT_THAT(list_null_keys(pool), UnorderedElementsAre("manager", "delivered", "late_requests", "used_bytes",
+                                                         "min_copy_count", "move_count", "moves"));
   pool.set_manager("server-1");
   EXPECT_THAT(list_null_keys(pool), testing::ElementsAre("used_bytes"));
   pool.set_min_copy_count(1);

@@ -243,7 +243,7 @@ Json make_json(const ClusterStatus& status, std::span<const proto::PoolStatus> p
   Json document = {{"state", get_state_name(get_cluster_state(status))}};
   document.update(make_rack_totals(sum_racks(status.racks)));
   document["sold_iops"] = {{"nominal", sum_sold_iops(status, 0)},
-                           {"true", sum_sold_iops(status, shaper::kStoreWriteSurcharge)}};
+                           {"true", sum_sold_iops(status, compute_true_write_surcharge(status))}};
   document["pool_counts"] = make_state_counts(count_pools_by_state(status.pools));
   const RackLossAssessment assessment = assess_rack_loss(status);
   document["largest_rack_loss"] = {{"rack", assessment.rack},

@@ -49,6 +49,11 @@ def parse_arguments() -> tuple[argparse.Namespace, Scenario]:
         help="ignore the expectations on wall-clock time, and wait until the cluster has settled",
     )
     parser.add_argument("--encrypt-links", action="store_true", help="encrypt the links within a host too")
+    parser.add_argument(
+        "--link-rate",
+        default=os.environ.get("FEDPOOL_LINK_RATE"),
+        help="the --link-rate of the servers and gateways of this host (default: FEDPOOL_LINK_RATE)",
+    )
     parser.add_argument("--log-devices", action="store_true", help="as the key log_devices of a scenario")
     group = parser.add_argument_group(
         "multi-host runs", "Start one runner per host, all with the same --base-port and secret."
@@ -105,6 +110,8 @@ def run_scenario(arguments: argparse.Namespace, scenario: Scenario) -> JsonObjec
         fleet = Fleet(arguments.binary, cleanup, directory=directory)
         if arguments.encrypt_links:
             fleet.cli.environment["FEDPOOL_ENCRYPT_LOCAL_LINKS"] = "true"
+        if arguments.link_rate:
+            fleet.cli.environment["FEDPOOL_LINK_RATE"] = arguments.link_rate
         report = ScenarioRun(scenario, hosts, Deployment(scenario, hosts, fleet, base_port + 1)).run()
     if report:
         (directory / "report.json").write_text(json.dumps(report))

@@ -87,6 +87,8 @@ Json make_json(const proto::ServerRecord& record) {
           {"advertised", make_resources(offer.advertised_capacity_bytes(), offer.advertised_iops())},
           {"granted", make_resources(offer.granted_capacity_bytes(), offer.granted_iops())},
           {"write_cost", std::round(100 * (1 + offer.write_surcharge())) / 100},
+          {"link_bytes_per_second", offer.link_rate() != 0 ? Json(offer.link_rate()) : Json()},
+          {"granted_link_bytes_per_second", offer.granted_link_rate()},
           {"used_bytes", offer.used_bytes()},
           {"latency_ms", make_milliseconds(offer.latency_us())},
           {"scrub_percent", offer.scrub_percent()},

@@ -33,6 +33,7 @@ enum class ValueType {
   kPercent,
   kSize,
   kByteRate,
+  kLinkRate,
   kDuration,
   kWriteCost,  // See market::parse_write_cost().
 };

@@ -47,8 +47,10 @@ Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestO
 MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,
                                          const RequestOptions& options) const {
   // On a congested link, the requests that hedges abandon would accumulate without a bound.
-  const Duration delay = route.get_round_trip().extend_delay(
-      options.is_above_budget ? kAboveBudgetDelayFactor * hedge_delay_ : hedge_delay_, rpc::kHedgeRoundTripCount);
+  const Duration delay =
+      route.get_link_backlog() +
+      route.get_round_trip().extend_delay(
+          options.is_above_budget ? kAboveBudgetDelayFactor * hedge_delay_ : hedge_delay_, rpc::kHedgeRoundTripCount);
   MemberSet late = route.find_unresponsive(delay);
   const size_t member_count = route.get_members().size();
   Duration latency_sum{};
@@ -87,7 +89,7 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       policy_(policy),
       route_(route),
       options_(options),
-      delay_(policy.choose_hedge_delay(route, options)),
+      delay_(policy.choose_hedge_delay(route, options) + route.get_link_backlog()),
       start_time_(scheduler.get_time()),
       next_time_(start_time_ + delay_),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {

@@ -110,6 +110,8 @@ Task<bool> CommandExecutor::execute_read_in_parts(const Request& read, uint64_t 
     } else if (!data.ok()) {
       log_failure(read, data.status());
       co_return false;
+    } else {
+      attachment_.volume->join_request_part(/*is_write=*/false);
     }
     send_data(*std::move(data));
     co_await channel_.flush_output_until(no_deadline);
@@ -139,6 +141,8 @@ Task<bool> CommandExecutor::execute_part(SplitRequest& whole, uint64_t offset, u
       send_data(*std::move(data));
     }
   }
+  if (status.ok() && offset != whole.request.offset)
+    attachment_.volume->join_request_part(whole.request.command == kCommandWrite);
   if (absl::IsAborted(status)) co_return finish_request(whole.request, status);
   if (!status.ok()) failure_time_ = scheduler_.get_time();
   whole.status.Update(status);

@@ -59,4 +59,4 @@ simulated scenarios, this round's changes together cut the missed windows from 1
 worst from 1.85 to 5.65. A noise level measured before the repair would separate the two causes of delay; we did not build it.
 
 At 250 Mbit/s, the three copies of one 64 KiB write occupy a gateway's link for 6 ms, and 10 ms pools miss before any fault. That needs
-a deadline order on the gateway's link.
+a deadline order on the gateway's link; see [link rates](link-rates.md).

@@ -25,11 +25,14 @@ constexpr Duration kPieceTime = 2ms;
 constexpr Duration kMaxOverdueInterval = 10ms;
 constexpr Duration kMaxBackgroundInterval = 100ms;
 
-Duration get_backlog_limit(TimePoint deadline, TimePoint now) {
-  if (deadline <= now) return kMaxLimit;
+Duration get_backlog_limit(const Scheduler& scheduler, TimePoint deadline) {
   if (deadline == LinkShaper::kBackground) return kMinLimit;
+  const TimePoint now = scheduler.get_time();
+  // The link must not run idle while this thread waits for a processor.
+  const Duration lateness = std::max(scheduler.get_scheduling_delay(), scheduler.get_latest_lateness());
+  if (deadline <= now) return kMaxLimit + lateness;
   const double seconds = to_seconds(kLimitScale) * to_seconds(kLimitScale) / to_seconds(deadline - now);
-  return std::clamp(from_seconds(seconds), kMinLimit, kMaxLimit);
+  return std::clamp(from_seconds(seconds), kMinLimit, kMaxLimit) + lateness;
 }
 
 LinkOptions fill_defaults(Scheduler& scheduler, LinkOptions options) {
@@ -68,7 +71,7 @@ Duration LinkShaper::get_backlog() const {
 bool LinkShaper::has_turn(TimePoint deadline) const {
   if (!transfers_.empty() && transfers_.begin()->deadline <= deadline) return false;
   const Duration backlog = get_backlog();
-  return backlog <= kMinLimit || backlog <= get_backlog_limit(deadline, scheduler_.get_time());
+  return backlog <= kMinLimit || backlog <= get_backlog_limit(scheduler_, deadline);
 }
 
 Task<> LinkShaper::wait_for_turn(TimePoint deadline) {
@@ -86,7 +89,7 @@ void LinkShaper::start_next_transfer() {
   const TimePoint latest_time = transfer.deadline == kBackground
                                     ? progress_time_ + kMaxBackgroundInterval
                                     : std::max(transfer.deadline, progress_time_ + kMaxOverdueInterval);
-  const Duration excess = get_backlog() - get_backlog_limit(transfer.deadline, now);
+  const Duration excess = get_backlog() - get_backlog_limit(scheduler_, transfer.deadline);
   if (excess > 0s && now < latest_time) return timer_.start_at(std::min(now + excess, latest_time));
   progress_time_ = now;
   transfer.unlink();

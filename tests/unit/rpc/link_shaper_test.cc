@@ -70,6 +70,20 @@ TEST_F(LinkShaperTest, TransfersProgressWhileOthersOverloadTheLink) {
   EXPECT_THAT(labels, testing::ElementsAre(1, 2));
 }
 
+TEST_F(LinkShaperTest, ProcessThatRarelyGetsAProcessorStillFillsTheLink) {
+  simulation::SimulatedProcess& process = simulation.add_process("gateway");
+  LinkShaper shaper(process, simulation, idle_time, kLinkRate);
+  TaskScope transfers;
+  for (int index = 0; index < 1000; ++index) transfers.spawn(send_transfer(shaper, process.get_time() + 5s, 0));
+  for (int index = 0; index < 100; ++index) {
+    process.pause();
+    simulation.advance_time(10ms);
+    process.resume();
+    simulation.advance_time(10us);
+  }
+  EXPECT_GT(static_cast<double>(labels.size() * kTransferBytes) / kLinkRate, 0.8);
+}
+
 TEST_F(LinkShaperTest, CancelledTransferLeavesItsTurnToTheNext) {
   second.record_frame(256 * kKiB);
   TaskScope cancelled_tasks;

@@ -1,5 +1,6 @@
 #include "shaper/transfer_pacer.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -19,7 +20,8 @@ constexpr double kMinUrgentRate = 1 * kMiB;
 constexpr Duration kIdleTime = 2s;
 constexpr Duration kMinProbeInterval = 10ms;
 constexpr Duration kMaxMeasuredDelay = 100ms;
-constexpr int kSingleDelayDivisor = 4;
+// A ping waits for a processor at both ends. The peer's wait is presumed to equal that of this server.
+constexpr int kSchedulingDelayCount = 2;
 constexpr double kMaxDecrease = 0.4;  // Per probe.
 // The time constants of the rate's growth. The slow one applies for kSlowGrowthDuration after a decrease.
 constexpr double kFastGrowthSeconds = 0.2;
@@ -44,7 +46,9 @@ Task<> TransferPacer::wait_for_turn(Transfer transfer) {
   (transfer.is_urgent ? urgent_transfers_ : other_transfers_).push_back(waiting);
   timer_.post();
   co_await waiting.started.wait_until(transfer.deadline);
-  if (probe_.is_empty() && scheduler_.get_time() >= probe_time_ + kMinProbeInterval) {
+  // A late probe is repeated at once, to tell a queue from jitter.
+  if (probe_.is_empty() &&
+      (scheduler_.get_time() >= probe_time_ + kMinProbeInterval || recent_delays_.front() > get_target_delay())) {
     probe_.spawn(probe_link(std::move(transfer.link)));
   }
 }
@@ -54,11 +58,16 @@ uint64_t TransferPacer::get_max_transfer_bytes() const {
                   round_up(static_cast<uint64_t>(bytes_per_second_ * to_seconds(kMaxTransferTime)), kIoUnitBytes));
 }
 
+Duration TransferPacer::get_target_delay() const {
+  return from_seconds(kTargetFraction * target_scale_ * to_seconds(std::min(lowest_p99_, kMaxAssumedP99)));
+}
+
 void TransferPacer::start_transfers() {
   const TimePoint now = scheduler_.get_time();
   if (now > last_start_time_ + kIdleTime) {
     bytes_per_second_ = kInitialRate;
     target_scale_ = 1;
+    recent_delays_ = {};
     last_start_time_ = now - kIdleTime;
     probe_time_ = now - kMinProbeInterval;
   }
@@ -85,15 +94,16 @@ void TransferPacer::start_transfers() {
 
 Task<> TransferPacer::probe_link(rpc::LinkPtr link) {
   const TimePoint previous_time = std::exchange(probe_time_, scheduler_.get_time());
-  adjust_rate(co_await link->measure_queueing_delay(kMaxMeasuredDelay), probe_time_ - previous_time);
+  const Duration delay = co_await link->measure_queueing_delay(kMaxMeasuredDelay);
+  std::shift_right(recent_delays_.begin(), recent_delays_.end(), 1);
+  recent_delays_.front() = std::max<Duration>(0s, delay - kSchedulingDelayCount * scheduler_.get_scheduling_delay());
+  adjust_rate(probe_time_ - previous_time);
 }
 
-void TransferPacer::adjust_rate(Duration queueing_delay, Duration elapsed_time) {
+void TransferPacer::adjust_rate(Duration elapsed_time) {
   const double seconds = std::min(to_seconds(elapsed_time), kFastGrowthSeconds);
-  // A queue delays consecutive probes, unlike jitter, so the delay of a single one counts less.
-  const double delay = to_seconds(
-      std::clamp(std::exchange(previous_delay_, queueing_delay), queueing_delay / kSingleDelayDivisor, queueing_delay));
-  const double target = kTargetFraction * target_scale_ * to_seconds(std::min(lowest_p99_, kMaxAssumedP99));
+  const double delay = to_seconds(std::ranges::min(recent_delays_));
+  const double target = to_seconds(get_target_delay());
   if (delay > target) {
     bytes_per_second_ *= 1 - kMaxDecrease * (1 - target / delay);
     decrease_time_ = probe_time_;

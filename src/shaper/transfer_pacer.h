@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/task_scope.h"
 #include "rpc/endpoint.h"
 #include "runtime/condition.h"
@@ -13,9 +15,10 @@ struct Transfer {
   TimePoint deadline = TimePoint::max();  // It starts then, whatever the rate.
 };
 
-// Limits the rate at which one server sends or receives repair data, so that it uses only the link and processor time
-// that tenants leave. As in LEDBAT (RFC 6817), the rate falls while pings see more than a target queueing delay. It
-// controls a rate and not a window, because a server's share of a rack's link can be below one transfer per round trip.
+// Limits the rate at which one server sends or receives repair data, so that it uses only the link time that tenants
+// leave. As in LEDBAT (RFC 6817), the rate falls while pings see more than a target queueing delay. It controls a rate
+// and not a window, because a server's share of a rack's link can be below one transfer per round trip. The shaper, not
+// this class, limits repair on a host whose processors are busy.
 class TransferPacer {
  public:
   explicit TransferPacer(Scheduler& scheduler);
@@ -33,9 +36,10 @@ class TransferPacer {
     Condition started;
   };
 
+  [[nodiscard]] Duration get_target_delay() const;
   void start_transfers();
   Task<> probe_link(rpc::LinkPtr link);
-  void adjust_rate(Duration queueing_delay, Duration elapsed_time);
+  void adjust_rate(Duration elapsed_time);
 
   Scheduler& scheduler_;
   Duration lowest_p99_ = Duration::max();
@@ -49,7 +53,8 @@ class TransferPacer {
   TimePoint decrease_time_ = TimePoint::min();
   // Raises the target while even the minimum rate does not meet it, because the delay then has another cause.
   double target_scale_ = 1;
-  Duration previous_delay_{};
+  // Of the latest probes, newest first. A queue delays all of them, unlike jitter, so only the lowest counts.
+  std::array<Duration, 4> recent_delays_{};
   Timer timer_;
   TaskScope probe_;
 };

@@ -156,6 +156,7 @@ class DeadlineShaper final : public Shaper {
       pool_queue.byte_count += sign * request.byte_count;
       pool_queue.service_time += sign * service_time;
       tier_queue.service_time += sign * service_time;
+      if (tier == kRepair && request.is_urgent) urgent_repair_count_ += sign;
     };
     count_request(1);
     const absl::Cleanup uncount_request = [&] { count_request(-1); };
@@ -334,6 +335,12 @@ class DeadlineShaper final : public Shaper {
     for (const Tier tier : {kRepair, kAboveGrant, kBestEffort}) {
       if (tier > first_tier && is_starved(tier, now)) return tier;
     }
+    // Write-backs can saturate an oversold device, while standbys fill up with the writes that await an urgent repair.
+    if (first_tier == kMaintenance && urgent_repair_count_ > 0 && now >= next_repair_time_ &&
+        !tiers_[kRepair].requests.empty()) {
+      is_repair_turn_ = !is_repair_turn_;
+      if (is_repair_turn_) return kRepair;
+    }
     return first_tier;
   }
 
@@ -409,6 +416,8 @@ class DeadlineShaper final : public Shaper {
   TransferPacer send_pacer_{scheduler_};
   TransferPacer receive_pacer_{scheduler_};
   TimePoint next_repair_time_ = TimePoint::min();
+  size_t urgent_repair_count_ = 0;  // Queued requests.
+  bool is_repair_turn_ = false;     // Alternates between maintenance and urgent repair.
   // Queued requests share ownership, because a share may be removed while they wait.
   absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;
   std::shared_ptr<Pool> default_pool_ = std::make_shared<Pool>();

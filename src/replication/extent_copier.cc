@@ -33,6 +33,12 @@ uint64_t count_data_blocks(const MergedExtents& extents) {
   return block_count;
 }
 
+// A batch that can hold whole cells of the store ends at a cell boundary, so that the next one starts at one.
+uint64_t get_batch_limit(uint64_t first_block, uint64_t max_batch_blocks) {
+  const uint64_t limit = first_block + max_batch_blocks;
+  return max_batch_blocks < store::kCellBlocks ? limit : limit - limit % store::kCellBlocks;
+}
+
 // Groups extents into batches: some of zero extents, and others that one read from one source can supply.
 std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t max_batch_blocks) {
   std::vector<MergedExtents> batches;
@@ -45,13 +51,13 @@ std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t m
     }
     for (BlockRange rest = extent.blocks; !rest.empty(); rest.begin = extent.blocks.end) {
       if (batches.empty() || batches.back().size() == kMaxBatchExtents ||
-          rest.begin >= get_batch_blocks(batches.back()).begin + max_batch_blocks ||
+          rest.begin >= get_batch_limit(get_batch_blocks(batches.back()).begin, max_batch_blocks) ||
           rest.begin > get_batch_blocks(batches.back()).end + kMaxGapBlocks ||
           (get_common_holders(batches.back()) & extent.holders).none()) {
         batches.emplace_back();
       }
       const uint64_t batch_begin = batches.back().empty() ? rest.begin : get_batch_blocks(batches.back()).begin;
-      extent.blocks = rest.intersect({batch_begin, batch_begin + max_batch_blocks});
+      extent.blocks = rest.intersect({batch_begin, get_batch_limit(batch_begin, max_batch_blocks)});
       batches.back().push_back(extent);
     }
   }

@@ -16,7 +16,9 @@ constexpr Duration kMaxRetryInterval = 250ms;
 // It is below the time after which another gateway deposes an owner that has unfinished requests.
 constexpr Duration kUnconditionalHedgeTime = 500ms;
 constexpr Duration kCertainSilence = 100ms;
-constexpr double kHedgesPerRequest = 0.15;
+constexpr std::array kHedgesPerRequest{0.15, 0.25};  // By HedgeCause.
+// More links do not fall silent together, unless the cause is at this gateway.
+constexpr size_t kMaxSilentLinks = 2;
 constexpr double kMaxHedgeCredit = 100;
 // A request above the budget may wait in a queue, so it is hedged later.
 constexpr int kAboveBudgetDelayFactor = 8;
@@ -73,11 +75,15 @@ size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candid
   return best_index;
 }
 
-void HedgePolicy::record_request() { hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgesPerRequest); }
+void HedgePolicy::record_request() {
+  for (size_t index = 0; index < hedge_credits_.size(); ++index)
+    hedge_credits_[index] = std::min(kMaxHedgeCredit, hedge_credits_[index] + kHedgesPerRequest[index]);
+}
 
-bool HedgePolicy::try_spend_hedge() {
-  if (hedge_credit_ < 1) return false;
-  hedge_credit_ -= 1;
+bool HedgePolicy::try_spend_hedge(HedgeCause cause) {
+  double& credit = hedge_credits_[static_cast<size_t>(cause)];
+  if (credit < 1) return false;
+  credit -= 1;
   return true;
 }
 
@@ -91,41 +97,51 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       start_time_(scheduler.get_time()),
       next_time_(start_time_ + delay_),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {
-  if (!options.is_above_budget) policy.record_request();
+  if (options.is_above_budget) return;
+  policy.record_request();
+  // The first ping leaves one step before the longest hedge delay.
+  next_time_ = std::min(next_time_, start_time_ + policy.get_hedge_delay() - policy.get_min_hedge_delay());
 }
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
   MemberSet saturated;
-  if (pending.none() || (pending & route_.find_unresponsive(kCertainSilence)).any()) return saturated;
+  if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any()) return saturated;
   const Duration limit = std::max(policy_.get_hedge_delay(), get_elapsed_time() / kSaturationDivisor);
   for (const size_t index : MemberIndices(route_.get_all()))
     saturated[index] = route_.get_channel(index).is_saturated(limit);
   return saturated;
 }
 
-void HedgeTimer::advance(MemberSet pending) {
-  const Duration elapsed_time = get_elapsed_time();
-  next_time_ = scheduler_.get_time() + std::clamp(elapsed_time, delay_, kMaxRetryInterval);
-  if (elapsed_time >= policy_.get_hedge_delay()) {
-    for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
-  }
-  late_members_ = (late_members_ & pending) | policy_.find_late_members(route_, route_.get_all(), options_);
-  if ((pending & ~late_members_).none() ||
-      elapsed_time < rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median()) {
-    return;
-  }
-  if (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && policy_.try_spend_hedge())) {
-    late_members_ |= pending;
-  }
+MemberSet HedgeTimer::find_silent_links(MemberSet pending) const {
+  // Below one step, so that the ping of the previous step counts.
+  const Duration timeout =
+      route_.get_round_trip().extend_delay(policy_.get_min_hedge_delay() * 3 / 4, rpc::kHedgeRoundTripCount);
+  for (const size_t index : MemberIndices(pending)) pending[index] = route_.get_channel(index).get_ping_age() >= timeout;
+  return pending & ~route_.find_unresponsive(kCertainSilence);
 }
 
-MemberSet HedgeTimer::select_members_for_duplicate(MemberSet pending) {
-  if (options_.is_above_rate) return {};
-  const MemberSet members = pending & ~duplicated_members_ & route_.find_unresponsive(delay_ / 2) &
-                            ~route_.find_unresponsive(kCertainSilence) & ~find_saturated_members(pending);
-  if (members.none() || !policy_.try_spend_hedge()) return {};
-  duplicated_members_ |= members;
-  return members;
+MemberSet HedgeTimer::advance(MemberSet pending) {
+  const Duration elapsed_time = get_elapsed_time();
+  const bool can_meet_target = !options_.is_above_budget && elapsed_time < 2 * policy_.get_hedge_delay();
+  next_time_ = scheduler_.get_time() +
+               (can_meet_target ? policy_.get_min_hedge_delay() : std::clamp(elapsed_time, delay_, kMaxRetryInterval));
+  if (elapsed_time < delay_) next_time_ = std::min(next_time_, start_time_ + delay_);
+
+  const MemberSet silent = options_.is_above_budget ? MemberSet() : find_silent_links(pending);
+  for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
+  const bool may_hedge = !options_.is_above_budget && silent.count() <= kMaxSilentLinks;
+  MemberSet newly_silent = silent & ~silent_members_;
+  if (newly_silent.any() && !(may_hedge && policy_.try_spend_hedge(HedgeCause::kSilentLink))) newly_silent.reset();
+  silent_members_ = (silent_members_ & pending) | newly_silent;
+  late_members_ =
+      (late_members_ & pending) | silent_members_ | policy_.find_late_members(route_, route_.get_all(), options_);
+
+  if ((pending & ~late_members_).any() &&
+      elapsed_time >= route_.get_round_trip().extend_delay(delay_, rpc::kHedgeRoundTripCount) &&
+      (elapsed_time >= kUnconditionalHedgeTime || (may_hedge && policy_.try_spend_hedge(HedgeCause::kSlowMember)))) {
+    late_members_ |= pending;
+  }
+  return newly_silent;
 }
 
 }  // namespace fedpool::client

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/random.h"
 #include "client/transport/shard_route.h"
 #include "traffic/request_trace.h"
@@ -16,6 +18,9 @@ struct RequestOptions {
   uint64_t skipped_sequence = 0;           // Unless it is 0, a read asks for what that write of the epoch has replaced.
   traffic::RequestTrace* trace = nullptr;  // Null except for the reads and writes of tenants.
 };
+
+// A duplicate for a silent link adds no work to a slow device, so it has its own credit.
+enum class HedgeCause : uint8_t { kSlowMember, kSilentLink };
 
 // Decides, for one pool, which replica serves a read and when a request is also sent to another member.
 class HedgePolicy {
@@ -35,15 +40,16 @@ class HedgePolicy {
 
   // Each request earns a fraction of a hedge, so that hedges cannot feed an overload.
   void record_request();
-  bool try_spend_hedge();
+  bool try_spend_hedge(HedgeCause cause);
 
  private:
   Duration hedge_delay_{};
   Duration min_hedge_delay_{};
-  double hedge_credit_ = 0;
+  std::array<double, 2> hedge_credits_{};  // By HedgeCause.
 };
 
-// The times at which one request hedges and retries: after the hedge delay, and then at growing intervals.
+// The times at which one request pings, hedges and retries: in short steps until its target, and then at growing
+// intervals. A ping passes no device, so its answer tells a slow member from a silent link.
 class HedgeTimer {
  public:
   // The references must outlive this object.
@@ -57,13 +63,13 @@ class HedgeTimer {
   [[nodiscard]] MemberSet get_late_members() const { return late_members_; }
   // Returns the members that should get no hedge for `pending`, because it would only lengthen their queues.
   [[nodiscard]] MemberSet find_saturated_members(MemberSet pending) const;
-  // Call at get_next_time(), with the members that have not answered.
-  void advance(MemberSet pending);
-  // For a request that no other member can complete. Returns those of `pending` whose links have just fallen silent,
-  // which a lost or delayed packet would explain. Returns each member once, and spends a hedge.
-  MemberSet select_members_for_duplicate(MemberSet pending);
+  // Call at get_next_time(), with the members that have not answered. Returns those whose links have just fallen
+  // silent, which a lost or delayed packet would explain. They should get a duplicate on their backup links.
+  MemberSet advance(MemberSet pending);
 
  private:
+  [[nodiscard]] MemberSet find_silent_links(MemberSet pending) const;
+
   Scheduler& scheduler_;
   HedgePolicy& policy_;
   const ShardRoute& route_;
@@ -72,7 +78,7 @@ class HedgeTimer {
   TimePoint start_time_;
   TimePoint next_time_;
   MemberSet late_members_;
-  MemberSet duplicated_members_;
+  MemberSet silent_members_;  // Those that advance() has returned.
 };
 
 }  // namespace fedpool::client

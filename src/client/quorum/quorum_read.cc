@@ -318,12 +318,9 @@ bool QuorumRead::should_exclude_corrupt_holders(MemberSet late) const {
 }
 
 void QuorumRead::retry_members() {
-  timer_.advance(get_pending());
-  if (!route_.is_read_quorum(~timer_.get_late_members(), ownership_.get_current_members())) {
-    const MemberSet members = timer_.select_members_for_duplicate(get_pending());
-    data_requests_.duplicate_requests(members);
-    probes_.duplicate_requests(members);
-  }
+  const MemberSet silent = timer_.advance(get_pending());
+  data_requests_.duplicate_requests(silent);
+  probes_.duplicate_requests(silent);
   const MemberSet failed = data_requests_.get_failed() | probes_.get_failed();
   if (timer_.get_elapsed_time() < kStallTime || (failed | timer_.get_late_members()).none()) {
     if (get_pending().any()) return;

@@ -63,8 +63,7 @@ bool QuorumWrite::advance_state() {
 
 bool QuorumWrite::handle_timeout() {
   if (route_.has_timed_out(options_.deadline, goal_ == Goal::kWriteQuorum)) return finish_write(make_timeout_error());
-  timer_.advance(requests_.get_pending());
-  maybe_duplicate_requests();
+  requests_.duplicate_requests(timer_.advance(requests_.get_pending()), checksums_, data_);
   if (ownership_.get_state().locator.is_stalled(timer_.get_elapsed_time()) && is_write_quorum_delayed()) {
     ownership_.get_state().locator.handle_stalled_write(requests_.get_failed());
   }
@@ -156,14 +155,6 @@ void QuorumWrite::send_requests(MemberSet late) {
     flags |= replication::RequestHeader::kFailover;
   FEDPOOL_COVER("client.standby_write");
   for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);
-}
-
-void QuorumWrite::maybe_duplicate_requests() {
-  const MemberSet pending = requests_.get_pending();
-  const MemberSet unavailable = timer_.get_late_members() | requests_.get_failed() |
-                                (requests_.get_unsent() & timer_.find_saturated_members(pending));
-  if (route_.is_write_quorum(requests_.get_succeeded() | ~unavailable)) return;
-  requests_.duplicate_requests(timer_.select_members_for_duplicate(pending), checksums_, data_);
 }
 
 bool QuorumWrite::is_write_quorum_delayed() const {

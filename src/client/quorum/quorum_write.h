@@ -37,7 +37,6 @@ class QuorumWrite final : public QuorumOperation {
   void maybe_repeat_as_oldest();
   void report_missed_quorum();
   void send_requests(MemberSet late);
-  void maybe_duplicate_requests();
   [[nodiscard]] bool is_write_quorum_delayed() const;
   [[nodiscard]] bool is_write_quorum_queued(MemberSet excluded = {}) const;
   [[nodiscard]] bool is_majority_full() const;

@@ -6,7 +6,7 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kUnansweredPingInterval = 50ms;
-constexpr Duration kAnsweredPingInterval = 2ms;
+constexpr Duration kAnsweredPingInterval = 1ms;
 constexpr Duration kBlockedSilence = 1s;
 constexpr Duration kReportLifetime = 200ms;
 constexpr size_t kBacklogBytes = 64 * kKiB;

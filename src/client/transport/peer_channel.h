@@ -84,6 +84,8 @@ class PeerChannel {
   [[nodiscard]] bool has_unsent_frames() const;
   // Sends a ping unless one was sent recently. A server answers it even if its device is busy.
   void maybe_ping();
+  // Returns the age of the oldest unanswered ping, or zero.
+  [[nodiscard]] Duration get_ping_age() const;
   [[nodiscard]] Duration get_expected_latency() const { return expected_latency_; }
   // Whether the server has recently reported a latency above `limit`, or most requests take twice that.
   [[nodiscard]] bool is_saturated(Duration limit) const;
@@ -94,8 +96,6 @@ class PeerChannel {
   void record_latency(Duration latency);
   // Returns a lower bound of the queued bytes whose replies are not needed.
   [[nodiscard]] int64_t get_abandoned_bytes() const;
-  // Returns the age of the oldest unanswered ping, or zero.
-  [[nodiscard]] Duration get_ping_age() const;
   [[nodiscard]] Duration get_silence(TimePoint now) const;
 
   Scheduler& scheduler_;

@@ -225,11 +225,7 @@ Task<bool> wait_for_handover(Member& member, const VolumeState& state, const pro
     if (!has_other_owner(state, request.owner_id())) co_return true;
     if (FEDPOOL_PLANTED_BUG("unowned_read")) co_return true;
     if (std::exchange(asked_epoch, state.epoch) != state.epoch) {
-      send_request(*state.owner_link, {.type = FrameType::kReleaseRequest,
-                                       .volume_id = VolumeId{request.volume_id()},
-                                       .grant_id = member.get_grant_id(),
-                                       .owner_id = state.owner_id,
-                                       .version = get_epoch_start(state.epoch)});
+      member.notify_owner(FrameType::kReleaseRequest, VolumeId{request.volume_id()}, state);
     }
     if (request.is_forced()) {
       FEDPOOL_COVER("replication.forced_fence");

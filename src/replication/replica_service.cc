@@ -180,7 +180,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   void handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) override {
     std::optional<Request> request = parse_request(header, std::move(payload));
-    if (!request || request->header.type == FrameType::kReleaseRequest) {
+    if (!request || is_sent_to_owner(request->header.type)) {
       return log_debug("discarded a malformed data frame with header_bytes={}", header.size());
     }
     if ((request->header.flags & RequestHeader::kPolled) != 0) context_.runtime.record_polled_request();

@@ -48,6 +48,7 @@ bool has_valid_body(const Request& request) {
     case FrameType::kPing:
     case FrameType::kRelease:
     case FrameType::kReleaseRequest:
+    case FrameType::kConfigNotice:
       return true;
     default:
       return false;

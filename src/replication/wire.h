@@ -21,8 +21,13 @@ enum class FrameType : uint8_t {
   kPing,            // Addresses the server, not a member.
   kRelease,         // The owner gives up its epoch. No reply.
   kReleaseRequest,  // From a member to the owner: another gateway is waiting. No reply.
+  kConfigNotice,    // From a member to the owner: a new config has ended its epoch. No reply.
   kReply,
 };
+
+constexpr bool is_sent_to_owner(FrameType type) {
+  return type == FrameType::kReleaseRequest || type == FrameType::kConfigNotice;
+}
 
 enum class ReplyStatus : uint8_t {
   kOk,

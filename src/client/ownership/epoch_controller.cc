@@ -22,12 +22,17 @@ constexpr Duration kMaxSpaceRetryDelay = 1s;
 constexpr int kMinConflictsForTurn = 2;
 constexpr Duration kMinSealCleanupDelay = 2s;
 constexpr Duration kMaxSealCleanupDelay = 60s;
+// For this long after a request, a new config gets its epoch at once, so that the next request need not wait for it.
+constexpr Duration kActiveTime = 10s;
 
 }  // namespace
 
 EpochController::EpochController(ShardLocator& locator, VolumeId volume_id)
     : state_{locator, volume_id}, epoch_opened_(state_.gateway.runtime), requests_finished_(state_.gateway.runtime) {
-  state_.gateway.router.add_owner(state_.owner_id, [this](uint64_t epoch) { return handle_release_request(epoch); });
+  state_.gateway.router.add_owner(state_.owner_id, [this](replication::FrameType type, uint64_t epoch) {
+    return type == replication::FrameType::kReleaseRequest ? handle_release_request(epoch)
+                                                           : handle_config_notice(epoch);
+  });
   tasks_.spawn(run_epochs());
 }
 
@@ -64,7 +69,7 @@ ScopedIncrement EpochController::extend_epoch() {
 Task<> EpochController::run_epochs() {
   Runtime& runtime = state_.gateway.runtime;
   while (true) {
-    if (waiting_count_ == 0 && !is_seal_cleanup_due_) {
+    if (waiting_count_ == 0 && !is_renewal_due_) {
       if (is_release_requested_) release_epoch();
       turn_.release();
       failure_count_ = 0;
@@ -76,9 +81,11 @@ Task<> EpochController::run_epochs() {
       if (ownership_) release_epoch();
       continue;
     }
-    is_seal_cleanup_due_ = false;
     const RoutePtr route = state_.locator.get_route();
-    if (co_await acquire_epoch()) {
+    const bool is_acquired = co_await acquire_epoch();
+    // After a notice, the first fence only learns the new config.
+    if (is_acquired || route == state_.locator.get_route()) is_renewal_due_ = false;
+    if (is_acquired) {
       if (!std::exchange(is_extension_expected_, false)) turn_.release();
       failure_count_ = conflict_count_ = 0;
       takeover_timer_.reset();
@@ -160,10 +167,10 @@ Task<> EpochController::serve_epoch() {
   if (!has_seals || settlement_.is_cleanup_unfinished()) seal_cleanup_delay_ = 0s;
   const Duration cleanup_delay = std::clamp(seal_cleanup_delay_, kMinSealCleanupDelay, kMaxSealCleanupDelay);
   TimePoint cleanup_time = has_seals ? runtime.get_time() + cleanup_delay : TimePoint::max();
-  while (!ownership_->has_ended() && !is_release_requested_ && !is_seal_cleanup_due_) {
+  while (!ownership_->has_ended() && !is_release_requested_ && !is_renewal_due_) {
     if (co_await state_.changed.wait_until(cleanup_time)) continue;
-    is_seal_cleanup_due_ = ownership_->get_route().find_unresponsive(kHandoverTimeout).none();
-    if (is_seal_cleanup_due_) {
+    is_renewal_due_ = ownership_->get_route().find_unresponsive(kHandoverTimeout).none();
+    if (is_renewal_due_) {
       seal_cleanup_delay_ = 2 * cleanup_delay;
     } else {
       state_.locator.get_pool().request_layout();
@@ -180,8 +187,8 @@ Task<> EpochController::serve_epoch() {
     FEDPOOL_COVER("client.handover");
     conflict_count_ = kMinConflictsForTurn;
     release_epoch();
-  } else if (has_seals && &ownership_->get_route() != state_.locator.get_route().get()) {
-    is_seal_cleanup_due_ = true;
+  } else if ((has_seals || is_active()) && &ownership_->get_route() != state_.locator.get_route().get()) {
+    is_renewal_due_ = true;
   }
 }
 
@@ -194,9 +201,22 @@ Task<> EpochController::wait_for_requests() {
 }
 
 void EpochController::release_epoch() {
-  is_release_requested_ = false;
+  is_release_requested_ = is_renewal_due_ = false;
   released_epoch_ = ownership_->get_epoch();
   std::exchange(ownership_, nullptr)->release_epoch();
+}
+
+bool EpochController::is_active() const {
+  return state_.gateway.runtime.get_time() < request_time_ + kActiveTime &&
+         !state_.gateway.endpoint.get_round_trip().is_overloaded();
+}
+
+bool EpochController::handle_config_notice(uint64_t epoch) {
+  if (!has_open_epoch() || epoch != ownership_->get_epoch() || !is_active()) return false;
+  FEDPOOL_COVER("client.epoch_renewed_after_notice");
+  is_renewal_due_ = true;
+  state_.changed.notify_all();
+  return true;
 }
 
 bool EpochController::handle_release_request(uint64_t epoch) {

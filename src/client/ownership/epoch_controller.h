@@ -24,7 +24,10 @@ class EpochController {
   Task<Result<Admission>> admit_request(TimePoint deadline, bool is_write = false, bool will_extend = false);
   // Whether admit_request() would not wait. start_request() then replaces it.
   [[nodiscard]] bool can_start_request() const { return has_open_epoch() && !is_release_requested_; }
-  Admission start_request() { return {ownership_, ScopedIncrement(active_count_, &requests_finished_)}; }
+  Admission start_request() {
+    request_time_ = state_.gateway.runtime.get_time();
+    return {ownership_, ScopedIncrement(active_count_, &requests_finished_)};
+  }
   // Requires an admission. While the result exists, no timeout of this gateway or another ends the epoch.
   [[nodiscard]] ScopedIncrement extend_epoch();
 
@@ -37,7 +40,11 @@ class EpochController {
   Task<> serve_epoch();
   Task<> wait_for_requests();
   void release_epoch();
+  // Both return whether they act on the frame.
   bool handle_release_request(uint64_t epoch);
+  bool handle_config_notice(uint64_t epoch);
+  // Whether a further request is likely, and the fleet has time for a fence that none needs yet.
+  [[nodiscard]] bool is_active() const;
   [[nodiscard]] bool has_open_epoch() const { return is_serving_ && !ownership_->has_ended(); }
 
   OwnerState state_;
@@ -50,7 +57,8 @@ class EpochController {
   bool is_serving_ = false;
   bool is_release_requested_ = false;
   bool is_extension_expected_ = false;
-  bool is_seal_cleanup_due_ = false;
+  bool is_renewal_due_ = false;  // The next epoch is acquired even if no request waits for it.
+  TimePoint request_time_ = TimePoint::min();
   Duration seal_cleanup_delay_{};
   uint64_t served_epoch_count_ = 0;
   size_t waiting_count_ = 0;

@@ -37,8 +37,9 @@ class ReplyReceiver {
 // Owns a gateway's channels, and delivers incoming frames to requests and sessions.
 class FrameRouter : private rpc::FrameHandler {
  public:
-  // Returns whether the session will release `epoch` itself; otherwise the router releases it at once.
-  using ReleaseHandler = std::function<bool(uint64_t epoch)>;
+  // Receives the frames that members send to an owner. Unless it returns true for a release request, the router
+  // releases `epoch` at once.
+  using OwnerHandler = std::function<bool(replication::FrameType type, uint64_t epoch)>;
 
   FrameRouter(Scheduler& scheduler, rpc::Endpoint& endpoint);
   ~FrameRouter() override;
@@ -55,7 +56,7 @@ class FrameRouter : private rpc::FrameHandler {
   // Returns the time since the add_receiver() call for `request_id`.
   [[nodiscard]] Duration get_receiver_age(uint64_t request_id) const;
 
-  void add_owner(uint64_t owner_id, ReleaseHandler handler) { owners_[owner_id] = std::move(handler); }
+  void add_owner(uint64_t owner_id, OwnerHandler handler) { owners_[owner_id] = std::move(handler); }
   void remove_owner(uint64_t owner_id) { owners_.erase(owner_id); }
 
  private:
@@ -67,7 +68,7 @@ class FrameRouter : private rpc::FrameHandler {
   ReceiverSlot& get_slot(uint64_t number) { return receiver_slots_[number & (receiver_slots_.size() - 1)]; }
   void handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) override;
   void handle_link_close(const rpc::LinkPtr& link) override;
-  void handle_release_request(rpc::Link& link, replication::RequestHeader header);
+  void notify_owner(rpc::Link& link, replication::RequestHeader header);
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
@@ -78,7 +79,7 @@ class FrameRouter : private rpc::FrameHandler {
   // The size is a power of two, and at least twice receiver_count_. Numbers whose slots are in use are skipped.
   std::vector<ReceiverSlot> receiver_slots_{16};
   size_t receiver_count_ = 0;
-  absl::flat_hash_map<uint64_t, ReleaseHandler> owners_;
+  absl::flat_hash_map<uint64_t, OwnerHandler> owners_;
 };
 
 // What all pools of one gateway share.

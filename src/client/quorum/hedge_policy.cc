@@ -105,7 +105,8 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
   MemberSet saturated;
-  if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any()) return saturated;
+  if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any())
+    return saturated;
   const Duration limit = std::max(policy_.get_hedge_delay(), get_elapsed_time() / kSaturationDivisor);
   for (const size_t index : MemberIndices(route_.get_all()))
     saturated[index] = route_.get_channel(index).is_saturated(limit);
@@ -116,7 +117,8 @@ MemberSet HedgeTimer::find_silent_links(MemberSet pending) const {
   // Below one step, so that the ping of the previous step counts.
   const Duration timeout =
       route_.get_round_trip().extend_delay(policy_.get_min_hedge_delay() * 3 / 4, rpc::kHedgeRoundTripCount);
-  for (const size_t index : MemberIndices(pending)) pending[index] = route_.get_channel(index).get_ping_age() >= timeout;
+  for (const size_t index : MemberIndices(pending))
+    pending[index] = route_.get_channel(index).get_ping_age() >= timeout;
   return pending & ~route_.find_unresponsive(kCertainSilence);
 }
 

@@ -201,6 +201,43 @@ TEST_P(JitteryNetwork, DelayedPacketsRarelyDelayAWrite) {
   EXPECT_LT(late_count, 15);
 }
 
+// Hedges for the slow devices use up their credit, and the replies to other writes interrupt the silence of a link.
+TEST_P(JitteryNetwork, DelayedPacketsRarelyDelayConcurrentWritesToSlowDevices) {
+  create_shard(3, GetParam());
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  for (Server& server : servers) {
+    server.device.get_options().min_latency = 100us;
+    server.device.get_options().max_latency = 1500us;
+  }
+  simulation.get_network().get_conditions().delay_probability = 0.005;
+  simulation.get_network().get_conditions().max_extra_delay = 40ms;
+  int late_count = 0;
+  simulation.run_task(run_in_parallel(gateway.process, 4000, 3, [&](size_t index) -> Task<> {
+    co_await sleep_for(gateway.process, simulation.draw_duration(0s, 20ms));
+    const TimePoint start_time = gateway.process.get_time();
+    EXPECT_OK(co_await gateway.volume.write(index % 256 * kBlockBytes, Buffer::allocate_zeroed(kBlockBytes), gateway));
+    late_count += gateway.process.get_time() - start_time > 10ms;
+  }));
+  EXPECT_LT(late_count, 0);
+}
+
+TEST_F(DataPath, OnlyAnActiveVolumeRenewsItsEpochBeforeItsNextRequest) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  const auto count_fences_of_next_write = [&](Duration idle_time) {
+    simulation.advance_time(idle_time);
+    commit_config(replication::renew_config(config));
+    simulation.advance_time(100ms);
+    const uint64_t fence_count = gateway.context.fence_count;
+    EXPECT_OK(write_blocks(gateway, 0, 2));
+    return gateway.context.fence_count - fence_count;
+  };
+  EXPECT_EQ(count_fences_of_next_write(1s), 0);
+  EXPECT_EQ(count_fences_of_next_write(1min), 1);
+}
+
 TEST_F(DataPath, WriteWithoutWriteQuorumFailsAndDoesNotBlockReads) {
   create_shard(3, 0);
   Gateway& gateway = add_gateway();

@@ -62,6 +62,19 @@ struct ShapedDevice {
     return latencies;
   }
 
+  // Awaits one permit at a time, as the store does.
+  Task<> run_maintenance() {
+    const auto run_operation = [this](Permit /*permit*/) -> Task<> {
+      EXPECT_OK(co_await shaper->get_metered_device().read(0, kBlockBytes));
+      ++maintenance_count;
+    };
+    while (true) {
+      Result<Permit> permit =
+          co_await shaper->acquire_permit({.io_class = IoClass::kMaintenance, .byte_count = kBlockBytes});
+      tasks.spawn(run_operation(*std::move(permit)));
+    }
+  }
+
   simulation::Simulation simulation;
   simulation::SimulatedProcess& process = simulation.add_process("server");
   simulation::SimulatedDevice backing{process};
@@ -70,6 +83,7 @@ struct ShapedDevice {
   PoolId urgent_pool_id{};
   std::optional<PoolId> writer_pool_id;  // Its permits are those of writes.
   std::deque<Latencies> results;
+  size_t maintenance_count = 0;
   TaskScope tasks;
 };
 
@@ -98,23 +112,23 @@ TEST(Shaper, GivesEachPoolItsGrantAndEqualIdleTimeWhateverTheQueueDepth) {
 
 TEST(Shaper, RepairDoesNotOvertakeMaintenanceThatAwaitsOnePermitAtATime) {
   ShapedDevice device;
-  size_t maintenance_count = 0;
-  const auto run_operation = [&](Permit /*permit*/) -> Task<> {
-    EXPECT_OK(co_await device.shaper->get_metered_device().read(0, kBlockBytes));
-    ++maintenance_count;
-  };
-  device.tasks.spawn([&]() -> Task<> {
-    while (true) {
-      Result<Permit> permit =
-          co_await device.shaper->acquire_permit({.io_class = IoClass::kMaintenance, .byte_count = kBlockBytes});
-      device.tasks.spawn(run_operation(*std::move(permit)));
-    }
-  });
+  device.tasks.spawn(device.run_maintenance());
   device.start_open_loop(kOtherPool, 400);
   const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
   device.simulation.advance_time(kRunTime);
   EXPECT_NEAR(get_iops(repair), 20, 3);
-  EXPECT_GT(static_cast<double>(maintenance_count) / to_seconds(kRunTime), 500);
+  EXPECT_GT(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 500);
+}
+
+TEST(Shaper, UrgentRepairSharesTheIdleTimeWithSaturatingMaintenance) {
+  ShapedDevice device;
+  device.urgent_pool_id = kStrictPool;
+  device.tasks.spawn(device.run_maintenance());
+  device.start_open_loop(kOtherPool, 400);
+  const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_NEAR(get_iops(repair), 300, 30);
+  EXPECT_NEAR(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 300, 30);
 }
 
 TEST(Shaper, WritesTakeTheirCostFromTheGrant) {

@@ -20,9 +20,12 @@ struct Bottleneck final : rpc::Link {
   [[nodiscard]] const rpc::PeerIdentity& get_peer_identity() const override { return identity; }
   [[nodiscard]] const rpc::LinkVersion& get_version() const override { return version; }
   Task<Duration> measure_queueing_delay(Duration limit) override {
-    const Duration delay = std::min(limit, transmit_bytes(0) + extra_delay);
-    co_await sleep_for(scheduler, delay);
-    co_return delay;
+    const Duration jitter = random.draw_bool(jitter_probability) ? from_seconds(0.02 * random.draw_fraction()) : 0s;
+    const TimePoint start_time = scheduler.get_time();
+    // With stalls, the ping waits for a processor once at each end.
+    co_await sleep_for(scheduler, std::clamp<Duration>(transmit_bytes(0) + extra_delay + jitter, 1us, limit));
+    co_await sleep_for(scheduler, 1us);
+    co_return std::min(limit, scheduler.get_time() - start_time);
   }
 
   Duration transmit_bytes(size_t byte_count) {
@@ -35,6 +38,8 @@ struct Bottleneck final : rpc::Link {
   rpc::LinkVersion version;
   simulation::LinkQueue queue{kLinkRate};
   Duration extra_delay{};
+  double jitter_probability = 0;
+  Random random{1};
 };
 
 struct TransferPacerTest : testing::Test {
@@ -75,6 +80,24 @@ TEST_F(TransferPacerTest, RecoversFromADelayThatItDoesNotCause) {
   tasks.spawn(run_transfers(pacers.emplace_back(simulation)));
   EXPECT_LT(measure_utilization(1s), 0.01);
   EXPECT_GT(measure_utilization(5min), 0.5);
+}
+
+TEST_F(TransferPacerTest, DoesNotTakeJitterForAQueue) {
+  link->jitter_probability = 0.05;
+  tasks.spawn(run_transfers(pacers.emplace_back(simulation)));
+  simulation.advance_time(2s);
+  EXPECT_GT(measure_utilization(20s), 0.67);
+}
+
+TEST_F(TransferPacerTest, DoesNotTakeTheWaitForAProcessorForAQueue) {
+  simulation::SimulatedProcess& process = simulation.add_process("server");
+  process.set_stalls(0.9, 2ms);
+  link = std::make_shared<Bottleneck>(process);
+  TransferPacer pacer(process);
+  TaskScope transfers;
+  for (int index = 0; index < 8; ++index) transfers.spawn(run_transfers(pacer));
+  simulation.advance_time(2s);
+  EXPECT_GT(measure_utilization(20s), 0.5);
 }
 
 TEST_F(TransferPacerTest, StartsUrgentAndOverdueTransfersBeforeABacklog) {

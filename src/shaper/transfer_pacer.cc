@@ -20,8 +20,8 @@ constexpr double kMinUrgentRate = 1 * kMiB;
 constexpr Duration kIdleTime = 2s;
 constexpr Duration kMinProbeInterval = 10ms;
 constexpr Duration kMaxMeasuredDelay = 100ms;
-// A ping waits for a processor at both ends. The peer's wait is presumed to equal that of this server.
-constexpr int kSchedulingDelayCount = 2;
+// A ping waits for a processor at both ends, each time for up to about twice this server's mean wait.
+constexpr int kSchedulingDelayCount = 4;
 constexpr double kMaxDecrease = 0.4;  // Per probe.
 // The time constants of the rate's growth. The slow one applies for kSlowGrowthDuration after a decrease.
 constexpr double kFastGrowthSeconds = 0.2;

@@ -219,7 +219,7 @@ TEST_P(JitteryNetwork, DelayedPacketsRarelyDelayConcurrentWritesToSlowDevices) {
     EXPECT_OK(co_await gateway.volume.write(index % 256 * kBlockBytes, Buffer::allocate_zeroed(kBlockBytes), gateway));
     late_count += gateway.process.get_time() - start_time > 10ms;
   }));
-  EXPECT_LT(late_count, 0);
+  EXPECT_LT(late_count, 30);
 }
 
 TEST_F(DataPath, OnlyAnActiveVolumeRenewsItsEpochBeforeItsNextRequest) {

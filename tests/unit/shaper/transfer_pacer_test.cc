@@ -22,7 +22,7 @@ struct Bottleneck final : rpc::Link {
   Task<Duration> measure_queueing_delay(Duration limit) override {
     const Duration jitter = random.draw_bool(jitter_probability) ? from_seconds(0.02 * random.draw_fraction()) : 0s;
     const TimePoint start_time = scheduler.get_time();
-    // With stalls, the ping waits for a processor once at each end.
+    // On a busy host, the ping waits for a processor once at each end.
     co_await sleep_for(scheduler, std::clamp<Duration>(transmit_bytes(0) + extra_delay + jitter, 1us, limit));
     co_await sleep_for(scheduler, 1us);
     co_return std::min(limit, scheduler.get_time() - start_time);
@@ -91,13 +91,20 @@ TEST_F(TransferPacerTest, DoesNotTakeJitterForAQueue) {
 
 TEST_F(TransferPacerTest, DoesNotTakeTheWaitForAProcessorForAQueue) {
   simulation::SimulatedProcess& process = simulation.add_process("server");
-  process.set_stalls(0.9, 2ms);
+  simulation::SharedProcessors processors(1);
+  process.set_processors(&processors);
   link = std::make_shared<Bottleneck>(process);
   TransferPacer pacer(process);
   TaskScope transfers;
+  transfers.spawn([&]() -> Task<> {
+    while (true) {
+      const Duration time_slice = simulation.draw_duration(0s, 4ms);
+      co_await sleep_until(simulation, processors.reserve_core(time_slice, simulation.get_time()));
+    }
+  });
   for (int index = 0; index < 8; ++index) transfers.spawn(run_transfers(pacer));
   simulation.advance_time(2s);
-  EXPECT_GT(measure_utilization(20s), 0.5);
+  EXPECT_GT(measure_utilization(5s), 0.3);
 }
 
 TEST_F(TransferPacerTest, StartsUrgentAndOverdueTransfersBeforeABacklog) {

@@ -66,6 +66,8 @@ class ColocatedStandby : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+    // The gateway of an idle volume does not own the first epoch of a new config, in which a test stores a write.
+    cluster.advance_time(15s);
     ASSERT_OK(set_drain(cluster, drained));
     const auto has_moved = [&] { return get_config().replicas(1).server().name() == shared.get_name(); };
     ASSERT_TRUE(cluster.wait_until(has_moved, 10s, 1ms));

@@ -129,7 +129,9 @@ MemberSet HedgeTimer::advance(MemberSet pending) {
                (can_meet_target ? policy_.get_min_hedge_delay() : std::clamp(elapsed_time, delay_, kMaxRetryInterval));
   if (elapsed_time < delay_) next_time_ = std::min(next_time_, start_time_ + delay_);
 
-  const MemberSet silent = options_.is_above_budget ? MemberSet() : find_silent_links(pending);
+  // Above its rate, a ping may wait behind the pool's own data.
+  const MemberSet silent =
+      options_.is_above_rate || options_.is_above_budget ? MemberSet() : find_silent_links(pending);
   for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
   const bool may_hedge = !options_.is_above_budget && silent.count() <= kMaxSilentLinks;
   MemberSet newly_silent = silent & ~silent_members_;

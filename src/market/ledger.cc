@@ -39,7 +39,8 @@ Rejection check_resize(const proto::Bid& bid, const proto::Grant& held, proto::G
   if (grant.capacity_bytes() > held.capacity_bytes() && !has_capacity(bid, grant.capacity_bytes()))
     return Rejection::kCapacity;
   if (get_charged_iops(bid, grant) <= get_charged_iops(bid, held) && grant.p99_us() >= held.p99_us() &&
-      shaper::get_request_bytes(grant.request_bytes()) <= shaper::get_request_bytes(held.request_bytes()))
+      shaper::get_request_bytes(grant.request_bytes()) <= shaper::get_request_bytes(held.request_bytes()) &&
+      (grant.iops() <= held.iops() || is_link_admissible(bid, grant)))
     return Rejection::kNone;
   // A server that has lent capacity can still sell IOPS.
   proto::Bid without_capacity = bid;
@@ -95,6 +96,7 @@ Ledger::Ledger(Scheduler& scheduler, store::MetadataStore& metadata, shaper::Sha
       metadata_(metadata),
       shaper_(shaper),
       incarnation_(options.incarnation),
+      set_link_share_(std::move(options.set_link_share)),
       mutex_(scheduler) {
   const uint64_t block_count = options.capacity_bytes / kBlockBytes;
   // A tenant may spend every unit on a request of kIoUnitBytes.
@@ -271,6 +273,7 @@ proto::Bid Ledger::get_bid() const {
   bid.set_is_slow(health.is_slow);
   bid.set_unsold_metadata_bytes(metadata_.get_metadata_free_bytes(store::MetadataUse::kGrowth));
   bid.set_repair_metadata_bytes(metadata_.get_metadata_free_bytes(store::MetadataUse::kRepair));
+  if (set_link_share_) set_link_share_(bid);
   if (hooks_.complete_bid) hooks_.complete_bid(bid);
   bid.set_is_repair_pending(scheduler_.get_time() < repair_pending_until_);
   return bid;

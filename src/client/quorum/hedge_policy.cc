@@ -118,6 +118,7 @@ MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
 MemberSet HedgeTimer::find_silent_links(MemberSet pending) const {
   // Below one step, so that the ping of the previous step counts.
   const Duration timeout =
+      route_.get_link_backlog() +
       route_.get_round_trip().extend_delay(policy_.get_min_hedge_delay() * 3 / 4, rpc::kHedgeRoundTripCount);
   for (const size_t index : MemberIndices(pending))
     pending[index] = route_.get_channel(index).get_ping_age() >= timeout;
@@ -135,7 +136,8 @@ MemberSet HedgeTimer::advance(MemberSet pending) {
   const MemberSet silent =
       options_.is_above_rate || options_.is_above_budget ? MemberSet() : find_silent_links(pending);
   for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
-  const bool may_hedge = !options_.is_above_budget && silent.count() <= kMaxSilentLinks;
+  const bool may_hedge = !options_.is_above_budget && silent.count() <= kMaxSilentLinks &&
+                         route_.get_link_backlog() <= policy_.get_min_hedge_delay();
   MemberSet newly_silent = silent & ~silent_members_;
   if (newly_silent.any() && !(may_hedge && policy_.try_spend_hedge(HedgeCause::kSilentLink))) newly_silent.reset();
   silent_members_ = (silent_members_ & pending) | newly_silent;

@@ -11,6 +11,7 @@ namespace {
 
 using Type = TenantRequest::Type;
 
+constexpr uint64_t kMaxTrimBlocks = 500;
 constexpr size_t kMaxBurstRequests = 1200;
 // Covers forced takeovers from several silent gateways in a row.
 constexpr Duration kMaxLatencyWithStandby = 10s;
@@ -142,6 +143,11 @@ TenantRequest Workload::draw_request(bool is_write) {
   if (!is_write && random_.draw_bool(0.2)) blocks = hot_range;
   if (random_.draw_bool(type == Type::kWriteZeroes ? 0.02 : 0.002)) {
     blocks.end = std::min(volume_.get_block_count(), blocks.end + random_.draw_below(300));
+  }
+
+  if (context_.scenario.has_snapshots && type == Type::kWriteZeroes && random_.draw_bool(0.05)) {
+    blocks.begin = random_.draw_below(blocks.begin + 1);
+    blocks.end = std::min(volume_.get_block_count(), blocks.begin + kMaxTrimBlocks);
   }
 
   TenantRequest request = TenantRequest::cover_blocks(type, blocks);

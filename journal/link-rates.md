@@ -49,11 +49,13 @@ on six racks, one each, are limited by the processors too:
 | Late percentage by window | Declared | Not declared |
 |---|---|---|
 | 250 Mbit/s, first version | 99.9, 99.9, 96, 100 | 12, 26, 48, 81 |
-| 250 Mbit/s, with the fix below | 96.24, 99.96, 79.15, 89.22 | |
+| 250 Mbit/s, with the fix below | 96, 100, 79, 89 | |
 | 50 Mbit/s, a fifth of the load, five times the p99, first version | 0, 7.4, 2.0 | 0.2, 17, 1.1 |
+| 250 Mbit/s, four racks, 400 writes of 16 KiB a second each, no fault, with the fix | 1.3, 0.01, 1.7 | 2.2, 1.3, 0.06 |
 
-Both runs of the last row had an attainment of 0.19. **The first row led to a defect.** A thread that gets a processor every 10 ms could queue only 1 to 4 ms of data each time, and so
-left the link idle: it used 11% of it in a directed test. The tolerated backlog now grows by the thread's timer lateness, which gives over 80%.
+The two runs of each of the last two rows were simultaneous, and had equal attainments: 0.19 and 0.42. **The first row led to a defect.** A thread that gets a processor every 10 ms could queue only 1 to 4 ms of data each time, and so
+left the link idle: it used 11% of it in a directed test. The tolerated backlog now grows by the thread's timer lateness, which gives over 80%. The second row is still worse
+than the undeclared run, which ran at another time. **Whether a declared rate harms a host without spare processor time is open.**
 
 ## What remains
 

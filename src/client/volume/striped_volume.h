@@ -30,6 +30,7 @@ class StripedVolume final : public Volume, public MapHolder {
     return pool_.get() == &pool && volume_id_ > volume_id && !is_map_lost_;
   }
   traffic::VolumeTraffic& get_traffic() { return traffic_; }
+  traffic::TrafficReporter& get_reporter() { return pool_->get_reporter(); }
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);
   bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision, bool has_new_locators) override;
@@ -38,6 +39,7 @@ class StripedVolume final : public Volume, public MapHolder {
     return make_unique_volume_id(PoolId{pool_->get_layout().pool_id()}, volume_id_);
   }
   Task<> wait_for_attachment_report() override { return pool_->get_reporter().wait_for_attachment_report(); }
+  void join_request_part(bool is_write) override { get_reporter().join_request_part(volume_id_, is_write); }
   void add_connection() override;
   void remove_connection() override;
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }

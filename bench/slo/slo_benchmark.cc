@@ -31,6 +31,7 @@ struct Options {
   double iops_scale = 1;
   double prefill_scale = 1;
   double load_scale = 1;
+  double snapshot_interval_s = 0;
   std::optional<uint32_t> aging_pass_count;
   std::string environment = "{}";
   bool uses_log_devices = false;
@@ -98,6 +99,11 @@ class ScenarioRun {
   void run_load() {
     cluster_.run_task(run_in_parallel(cluster_.get_simulation(), tenants_.size(), tenants_.size(),
                                       [&](size_t index) { return tenants_[index].prefill_volume(); }));
+    // The first snapshots precede the load, and the later ones are spread over the interval.
+    const Duration interval = from_seconds(options_.snapshot_interval_s);
+    for (size_t index = 0; index < tenants_.size() && interval > 0s; ++index) {
+      tenants_[index].start_snapshots(cluster_.get_admin(), interval * index / tenants_.size(), interval);
+    }
     cluster_.advance_time(5s);
     for (Tenant& tenant : tenants_) tenant.start_load(duration_);
     describe_devices();
@@ -139,6 +145,7 @@ class ScenarioRun {
       fmt::print("window={} missed={} late={:.3f}% {}\n", index, missed_counts[index],
                  100 - 100.0 * total.on_time_count / total.request_count, window_descriptions_[index]);
     }
+    if (options_.snapshot_interval_s > 0) print_snapshot_counts();
     const size_t missed_count = std::reduce(missed_counts.begin(), missed_counts.end());
     fmt::print(
         "{}attainment={:.5f} missed={}/{} max_latency_ms={:.0f} converged_at_s={} sold={:.3f} nominal_sold={:.3f}\n",
@@ -149,6 +156,18 @@ class ScenarioRun {
   }
 
  private:
+  void print_snapshot_counts() const {
+    size_t created_count = 0;
+    size_t failed_count = 0;
+    for (const auto& [prefix, group] : groups_) {
+      for (const TenantResults& results : group.results) {
+        created_count += results.snapshot_count;
+        failed_count += results.failed_snapshot_count;
+      }
+    }
+    fmt::print("snapshots={} failed_snapshots={}\n", created_count, failed_count);
+  }
+
   Task<> check_status_queries() {
     while (true) {
       co_await sleep_for(cluster_.get_admin_process(), 1s);
@@ -584,6 +603,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.001, 1.0));
   app.add_option("--load-scale", options.load_scale, "Multiplies every tenant's request rate")
       ->check(CLI::PositiveNumber);
+  app.add_option("--snapshot-interval-s", options.snapshot_interval_s, "Takes a snapshot of every volume this often")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--aging-passes", options.aging_pass_count, "Replaces every pool's aging_passes");
   app.add_option("--environment", options.environment,
                  "A JSON object that overrides keys of the scenario's environment");

@@ -66,6 +66,23 @@ void Tenant::start_load(Duration duration) {
   tasks_.spawn(generate_requests(duration));
 }
 
+void Tenant::start_snapshots(admin::AdminClient& admin, Duration advance, Duration interval) {
+  volume_->add_connection();  // The gateway then runs the tasks.
+  tasks_.spawn(rotate_snapshots(admin, advance, interval));
+}
+
+Task<> Tenant::rotate_snapshots(admin::AdminClient& admin, Duration advance, Duration interval) {
+  const auto make_name = [&](int index) { return ExportName{pool_name_, volume_name_, "", std::to_string(index)}; };
+  const TimePoint start_time = runtime_.get_time() + 1s;
+  for (int index = 0;; ++index) {
+    co_await sleep_until(runtime_, start_time + (index == 0 ? 0s : index * interval - advance));
+    if (is_stopped_) co_return;
+    const auto snapshots = co_await admin.create_snapshots({make_name(index)}, /*is_expendable=*/false);
+    ++(snapshots.ok() ? results_.snapshot_count : results_.failed_snapshot_count);
+    if (index >= 2) (co_await admin.delete_snapshot(make_name(index - 2))).IgnoreError();
+  }
+}
+
 Task<> Tenant::generate_requests(Duration duration) {
   const nlohmann::json& load = specification_.at("load");
   Random random(runtime_.get_random()());

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_client.h"
 #include "simulation/cluster/simulated_gateway.h"
 
 namespace fedpool::simulation {
@@ -23,6 +24,8 @@ struct TenantResults {
   std::vector<Duration> read_latencies;
   std::vector<Duration> write_latencies;
   double completed_units = 0;
+  size_t snapshot_count = 0;
+  size_t failed_snapshot_count = 0;
 };
 
 // Returns the name of a pool's volume, as tools/scenario/spec.py does.
@@ -39,10 +42,13 @@ class Tenant {
 
   Task<> prefill_volume();
   void start_load(Duration duration);
+  // Creates a snapshot now, and then `advance` before the end of each `interval`. Keeps the latest two.
+  void start_snapshots(admin::AdminClient& admin, Duration advance, Duration interval);
   void stop_load() { is_stopped_ = true; }
 
  private:
   Task<> generate_requests(Duration duration);
+  Task<> rotate_snapshots(admin::AdminClient& admin, Duration advance, Duration interval);
   Task<> run_request(TimePoint start_time, bool is_read, uint64_t offset, uint64_t length, TenantWindow& window);
 
   SimulatedGateway& gateway_;

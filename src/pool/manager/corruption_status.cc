@@ -33,7 +33,8 @@ class VolumeBlocks {
       const auto address = replication::find_slot_address(volume->slot_blocks(), block);
       const bool is_entry = address && address->slot != 0;
       if (is_entry != selects_entries_) continue;
-      if (const auto index = find_volume_block(*volume, shard_index, is_entry ? address->live_index : block)) blocks_.emplace(volume->name(), *index);
+      if (const auto index = find_volume_block(*volume, shard_index, is_entry ? address->live_index : block))
+        blocks_.emplace(volume->name(), *index);
     }
   }
 
@@ -173,9 +174,10 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
                      format_name_list(unsearched_servers, kMaxListedRanges), salvageable_blocks.format_ranges())});
   }
   if (!lost_entries.is_empty()) {
-    reasons.push_back({proto::POOL_STATE_DEGRADED,
-                       "snapshots fail reads of overwritten blocks with no reachable intact copy; delete those that do: " +
-                           lost_entries.format_ranges()});
+    reasons.push_back(
+        {proto::POOL_STATE_DEGRADED,
+         "snapshots fail reads of overwritten blocks with no reachable intact copy; delete those that do: " +
+             lost_entries.format_ranges()});
   }
   if (std::string text = describe_hidden_blocks(volumes, observations); !text.empty()) {
     reasons.push_back({proto::POOL_STATE_UNAVAILABLE, std::move(text)});

@@ -44,6 +44,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Pool {{ $labels.pool }} missed its SLO in several windows of the last hour."}
+      - alert: FedpoolSnapshotLimitNear
+        expr: max by (pool) (fedpool_pool_snapshot_used_bytes / fedpool_pool_snapshot_limit_bytes) >= 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The snapshots of pool {{ $labels.pool }} use {{ $value | humanizePercentage }} of their limit."}
       - alert: FedpoolServersDown
         expr: max by (rack) (sum without (state) (fedpool_rack_servers{state=~"down|unknown"})) > 0
         for: 15m

@@ -17,6 +17,7 @@
 #include "base/server_ref.h"
 #include "consensus/leader_client.h"
 #include "membership/server_record.h"
+#include "pool/snapshots/snapshots.pb.h"
 #include "pool/status_relay.h"
 #include "replication/volume_layout.h"
 #include "rpc/call_errors.h"
@@ -143,6 +144,17 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
   co_return response;
 }
 
+// For admin_client_snapshots.cc.
+template rpc::ResponseTask<proto::CreateSnapshotRequest> AdminClient::call_manager(std::string,
+                                                                                   proto::CreateSnapshotRequest,
+                                                                                   std::string*);
+template rpc::ResponseTask<proto::DeleteSnapshotRequest> AdminClient::call_manager(std::string,
+                                                                                   proto::DeleteSnapshotRequest,
+                                                                                   std::string*);
+template rpc::ResponseTask<proto::SetSnapshotHoldRequest> AdminClient::call_manager(std::string,
+                                                                                    proto::SetSnapshotHoldRequest,
+                                                                                    std::string*);
+
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
   const Result<proto::PoolRef> registered = co_await directory_.find_pool(pool_name);
   if (!absl::IsUnavailable(registered.status())) co_return registered;
@@ -234,7 +246,7 @@ Task<Result<proto::PoolTarget>> AdminClient::set_pool_target(std::string pool_na
                                                              std::string* warning) {
   if (change.ByteSizeLong() == 0) {
     co_return absl::InvalidArgumentError(
-        "nothing to change: give the capacity, IOPS, p99, copies, write percentage or request size");
+        "nothing to change: give the capacity, IOPS, p99, copies, write percentage, request size or snapshot limit");
   }
   change.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   const auto response = co_await call_manager(pool_name, change, warning);

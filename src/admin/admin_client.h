@@ -51,6 +51,11 @@ struct VolumeDetails {
   std::optional<std::vector<proto::Attachment>> attachments;  // Absent while no manager knows them.
 };
 
+struct SnapshotInfo {
+  ExportName name;  // With its ID.
+  proto::VolumeSnapshot record;
+};
+
 struct VolumeListing {
   std::vector<VolumeInfo> volumes;
   Status status;  // An error if `volumes` omits an unreachable pool.
@@ -182,6 +187,16 @@ class AdminClient {
   Task<Result<VolumeInfo>> get_volume(std::string pool_name, std::string volume_name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);
   Task<Result<VolumeListing>> list_all_volumes();
+
+  // Takes the snapshots at one instant: all, or none. They must be in one pool, and have no IDs. Fails with
+  // kAlreadyExists if a name is taken, because that snapshot has other contents.
+  Task<Result<std::vector<SnapshotInfo>>> create_snapshots(std::vector<ExportName> names, bool is_expendable,
+                                                           std::string* warning = nullptr);
+  Task<Result<SnapshotInfo>> get_snapshot(ExportName name);
+  // Sorted by volume name, and then oldest first. An empty `volume_name` stands for all.
+  Task<Result<std::vector<SnapshotInfo>>> list_snapshots(std::string pool_name, std::string volume_name = "");
+  Task<Status> delete_snapshot(ExportName name, std::string* warning = nullptr);
+  Task<Status> set_snapshot_hold(ExportName name, bool is_held, std::string* warning = nullptr);
 
   // The identity of a credential is "POOL+LABEL". Issuing it again returns the same key.
   Task<Result<proto::PoolCredential>> issue_credential(std::string pool_name, std::string label,

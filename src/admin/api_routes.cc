@@ -70,6 +70,7 @@ TargetChange get_target_change(const ApiCall& call) {
     if (name == "p99_ms") change.set_p99_us(value);
     if (name == "copies") change.set_copies(std::min<uint64_t>(value, UINT32_MAX));
     if (name == "request_bytes") change.set_request_bytes(std::max<uint64_t>(value, 1));  // 0 would be the default.
+    if (name == "snapshot_limit_bytes") change.set_snapshot_limit_bytes(std::max<uint64_t>(value, 1));  // The same.
     if (name == "write_percent") change.set_write_percent(std::min<uint64_t>(value, UINT32_MAX));
   }
   return change;
@@ -229,6 +230,40 @@ Reply delete_volume(const ApiCall& call) {
       co_await call.admin.delete_volume(call.names[0], call.names[1], call.is_forced, call.warning));
 }
 
+ExportName get_snapshot_name(const ApiCall& call) {
+  return {.pool_name = call.names[0], .volume_name = call.names[1], .snapshot_name = call.names[2]};
+}
+
+Reply list_snapshots(const ApiCall& call) {
+  const std::string volume_name = call.names.size() > 1 ? call.names[1] : "";
+  co_return make_response(co_await call.admin.list_snapshots(call.names[0], volume_name));
+}
+
+Reply get_snapshot(const ApiCall& call) {
+  co_return make_response(co_await call.admin.get_snapshot(get_snapshot_name(call)));
+}
+
+// The path names either one volume, or none.
+Reply create_snapshots(const ApiCall& call) {
+  std::vector<ExportName> names;
+  if (call.names.size() == 3) names.push_back(get_snapshot_name(call));
+  for (const std::string& volume_name : call.volume_names)
+    names.push_back({.pool_name = call.names[0], .volume_name = volume_name, .snapshot_name = call.names[1]});
+  if (names.empty()) co_return absl::InvalidArgumentError("missing query parameter 'volumes'");
+  const auto snapshots = co_await call.admin.create_snapshots(std::move(names), call.is_expendable, call.warning);
+  if (!snapshots.ok()) co_return snapshots.status();
+  co_return make_json_response(make_json(*snapshots), /*is_created=*/true);
+}
+
+Reply delete_snapshot(const ApiCall& call) {
+  co_return make_response(co_await call.admin.delete_snapshot(get_snapshot_name(call), call.warning));
+}
+
+template <bool kIsHeld>
+Reply set_snapshot_hold(const ApiCall& call) {
+  co_return make_response(co_await call.admin.set_snapshot_hold(get_snapshot_name(call), kIsHeld, call.warning));
+}
+
 Reply list_credentials(const ApiCall& call) {
   co_return make_response(co_await call.admin.list_credentials(call.names[0]));
 }
@@ -314,13 +349,13 @@ std::span<const ApiRoute> get_api_routes() {
        "/api/v1/pools/{pool}",
        create_pool,
        {"capacity_bytes", "iops", "p99_ms"},
-       {"copies", "write_percent", "request_bytes"},
+       {"copies", "write_percent", "request_bytes", "snapshot_limit_bytes"},
        {"dry_run", "require_headroom"}},
       {"PATCH",
        "/api/v1/pools/{pool}",
        set_pool_target,
        {},
-       {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent", "request_bytes"}},
+       {"capacity_bytes", "iops", "p99_ms", "copies", "write_percent", "request_bytes", "snapshot_limit_bytes"}},
       {"DELETE", "/api/v1/pools/{pool}", delete_pool, {}, {}, {"force"}},
       {"GET", "/api/v1/pools/{pool}/events", list_pool_events},
       {"GET", "/api/v1/pools/{pool}/slo", get_pool_slo, {}, {}, {"since_s"}},
@@ -329,6 +364,14 @@ std::span<const ApiRoute> get_api_routes() {
       {"PUT", "/api/v1/pools/{pool}/volumes/{volume}", create_volume, {"size_bytes"}},
       {"PATCH", "/api/v1/pools/{pool}/volumes/{volume}", resize_volume, {"size_bytes"}},
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume, {}, {}, {"force"}},
+      {"GET", "/api/v1/pools/{pool}/snapshots", list_snapshots},
+      {"PUT", "/api/v1/pools/{pool}/snapshots/{snapshot}", create_snapshots, {}, {}, {"volumes", "expendable"}},
+      {"GET", "/api/v1/pools/{pool}/volumes/{volume}/snapshots", list_snapshots},
+      {"GET", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}", get_snapshot},
+      {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}", create_snapshots, {}, {}, {"expendable"}},
+      {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}", delete_snapshot},
+      {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/hold", set_snapshot_hold<true>},
+      {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/hold", set_snapshot_hold<false>},
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},
       {"DELETE", "/api/v1/pools/{pool}/credentials/{label}", revoke_credential},

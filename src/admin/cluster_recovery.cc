@@ -315,6 +315,11 @@ std::vector<std::string> list_plan_warnings(const proto::RecoveryPlan& plan) {
       "Writes and changes that only the lost servers or old disks stored are lost. Check the volumes, their file "
       "systems, the credentials and the targets afterwards.",
       "Writes that were not acknowledged may appear or disappear."};
+  if (std::ranges::any_of(plan.pools(), [](const proto::PoolRecovery& pool) {
+        return std::ranges::any_of(pool.shards(), &proto::ShardRecovery::may_lack_known_writes);
+      })) {
+    warnings.emplace_back("The snapshots of the volumes that may lose writes expire, also held ones.");
+  }
   if (!plan.lost_servers().empty()) {
     warnings.emplace_back(
         "The lost servers must be stopped. They can never rejoin any pool, and until they learn that, they serve "

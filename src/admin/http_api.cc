@@ -60,7 +60,14 @@ std::optional<std::vector<std::string>> match_path(const ApiRoute& route, const 
 Status parse_query_value(const std::string& name, const std::string& text, ApiCall& call) {
   if (name == "pool") return validate_name(call.pool_name = text);
   if (name == "after") return validate_name(call.page.after_name = text);
-  const std::map<std::string, bool*> switches{{"dry_run", &call.is_dry_run},
+  if (name == "volumes") {
+    // Generated clients encode the commas.
+    for (const absl::string_view item : absl::StrSplit(absl::StrReplaceAll(text, {{"%2C", ","}, {"%2c", ","}}), ','))
+      FEDPOOL_RETURN_IF_ERROR(validate_name(call.volume_names.emplace_back(item)));
+    return absl::OkStatus();
+  }
+  const std::map<std::string, bool*> switches{{"expendable", &call.is_expendable},
+                                              {"dry_run", &call.is_dry_run},
                                               {"force", &call.is_forced},
                                               {"require_headroom", &call.requires_headroom},
                                               {"summary", &call.is_summary}};
@@ -91,15 +98,17 @@ Status parse_query(const ApiRoute& route, const std::string& query, ApiCall& cal
 
 // Servers word their errors for the command line. A flag follows a space, which no name contains.
 Status replace_flag_names(const Status& status) {
-  const std::string message = absl::StrReplaceAll(" " + get_message(status), {{" --capacity", " capacity_bytes"},
-                                                                              {" --iops", " iops"},
-                                                                              {" --p99", " p99_ms"},
-                                                                              {" --copies", " copies"},
-                                                                              {" --write-percent", " write_percent"},
-                                                                              {" --request-size", " request_bytes"},
-                                                                              {" --size", " size_bytes"},
-                                                                              {" --duration", " duration_ms"},
-                                                                              {" --force", " force=true"}});
+  const std::string message =
+      absl::StrReplaceAll(" " + get_message(status), {{" --capacity", " capacity_bytes"},
+                                                      {" --iops", " iops"},
+                                                      {" --p99", " p99_ms"},
+                                                      {" --copies", " copies"},
+                                                      {" --write-percent", " write_percent"},
+                                                      {" --request-size", " request_bytes"},
+                                                      {" --snapshot-limit", " snapshot_limit_bytes"},
+                                                      {" --size", " size_bytes"},
+                                                      {" --duration", " duration_ms"},
+                                                      {" --force", " force=true"}});
   return {status.code(), message.substr(1)};
 }
 

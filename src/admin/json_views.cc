@@ -1,11 +1,13 @@
 #include "admin/json_views.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include "admin/fleet_summary.h"
 #include "base/server_ref.h"
+#include "pool/snapshots/snapshot_space.h"
 #include "shaper/write_cost.h"
 
 namespace fedpool::admin {
@@ -97,7 +99,8 @@ Json make_json(const proto::PoolTarget& target) {
           {"p99_ms", make_milliseconds(target.p99_us())},
           {"copies", target.copies()},
           {"write_percent", target.write_percent()},
-          {"request_bytes", shaper::get_request_bytes(target.request_bytes())}};
+          {"request_bytes", shaper::get_request_bytes(target.request_bytes())},
+          {"snapshot_limit_bytes", pool::get_snapshot_limit(target)}};
 }
 
 Json make_json(const proto::MoveStatus& move) {
@@ -131,6 +134,10 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
                      {"p99_ms", make_milliseconds(pool.delivered_p99_us())},
                      {"is_waiting", is_waiting(pool)}}},
                    {"used_bytes", pool.used_bytes()},
+                   {"snapshots",
+                    {{"count", pool.snapshot_count()},
+                     {"used_bytes", has_used_bytes(pool) ? Json(pool.snapshot_used_bytes()) : Json()},
+                     {"granted_bytes", pool.snapshot_granted_bytes()}}},
                    {"volumes", make_array(pool.volumes(), make_volume)},
                    {"shard_count", pool.shard_count()},
                    {"min_copy_count", pool.min_copy_count()},
@@ -142,7 +149,8 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
   }
   if (!has_used_bytes(pool)) document["used_bytes"] = nullptr;
   if (!is_from_voter(pool)) {
-    for (const char* key : {"standbys", "granted", "volumes", "shard_count", "counters"}) document[key] = nullptr;
+    for (const char* key : {"standbys", "granted", "snapshots", "volumes", "shard_count", "counters"})
+      document[key] = nullptr;
   }
   if (detail != PoolDetail::kFull) {
     for (const char* key : {"members", "standbys", "voters", "volumes", "counters"}) document.erase(key);
@@ -180,6 +188,24 @@ Json make_json(const VolumeDetails& details) {
   document["shard_count"] = details.shard_count;
   document["attachments"] = details.attachments ? make_array(*details.attachments, make_attachment) : Json();
   return document;
+}
+
+std::string get_snapshot_state_name(const proto::VolumeSnapshot& record) {
+  return absl::AsciiStrToLower(proto::VolumeSnapshot::State_Name(record.state()));
+}
+
+Json make_json(const SnapshotInfo& snapshot) {
+  const auto& [name, record] = snapshot;
+  return {{"name", name.to_short_string()},
+          {"pool", name.pool_name},
+          {"volume", name.volume_name},
+          {"snapshot", name.snapshot_name},
+          {"export", name.to_string()},
+          {"size_bytes", record.size_bytes()},
+          {"time", format_unix_seconds(record.unix_time_ms() / 1000)},
+          {"state", get_snapshot_state_name(record)},
+          {"is_expendable", record.is_expendable()},
+          {"is_held", record.is_held()}};
 }
 
 Json make_json(const SloReport& report) {

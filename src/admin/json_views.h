@@ -15,6 +15,8 @@ using Json = nlohmann::ordered_json;
 // Both return an RFC 3339 timestamp in UTC.
 std::string format_unix_seconds(uint64_t time_s);
 std::string format_event_time(const proto::PoolEvent& event);
+// Returns "pending", "ready" or "expired".
+std::string get_snapshot_state_name(const proto::VolumeSnapshot& record);
 
 Json make_json(const proto::ServerRecord& record);
 Json make_json(const DrainStatus& status);
@@ -24,6 +26,7 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail = PoolDetail::kF
 Json make_json(const proto::PoolEvent& event);
 Json make_json(const VolumeInfo& volume);
 Json make_json(const VolumeDetails& details);
+Json make_json(const SnapshotInfo& snapshot);
 Json make_json(const SloReport& report);
 Json make_json(const proto::PoolCredential& credential);
 Json make_json(const GatewayCredential& credential);

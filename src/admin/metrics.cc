@@ -6,6 +6,7 @@
 #include "admin/fleet_summary.h"
 #include "admin/json_views.h"
 #include "base/server_ref.h"
+#include "pool/snapshots/snapshot_space.h"
 #include "pool/state/slo_history.h"
 
 namespace fedpool::admin {
@@ -73,6 +74,18 @@ void add_slo_metrics(MetricSet& metrics, const Labels& labels, const proto::SloT
                         std::move(histogram));
 }
 
+void add_snapshot_metrics(MetricSet& metrics, const Labels& labels, const proto::PoolStatus& pool) {
+  if (pool.snapshot_count() == 0 && pool.snapshot_granted_bytes() == 0) return;
+  metrics.add_sample("pool_snapshots", "Snapshots in any state.", labels, pool.snapshot_count());
+  metrics.add_sample("pool_snapshot_limit_bytes", "Snapshot limit of the target.", labels,
+                     pool::get_snapshot_limit(pool.target()));
+  metrics.add_sample("pool_snapshot_granted_bytes", "Space granted for snapshots, counted once.", labels,
+                     pool.snapshot_granted_bytes());
+  if (has_used_bytes(pool))
+    metrics.add_sample("pool_snapshot_used_bytes", "Data that only snapshots have, counted once.", labels,
+                       pool.snapshot_used_bytes());
+}
+
 void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   const Labels labels{{"pool", pool.name()}};
   const proto::PoolTarget& target = pool.target();
@@ -98,6 +111,7 @@ void add_pool_metrics(MetricSet& metrics, const proto::PoolStatus& pool) {
   if (pool.manager().empty()) return;
   if (has_used_bytes(pool))
     metrics.add_sample("pool_used_bytes", "Stored tenant data, counted once.", labels, pool.used_bytes());
+  add_snapshot_metrics(metrics, labels, pool);
   metrics.add_sample("pool_delivered_iops", "Recent I/O units per second.", labels, pool.delivered_iops());
   metrics.add_sample("pool_delivered_latency_seconds", "Recent p99 latency; 0 without traffic.", labels,
                      pool.delivered_p99_us() / 1e6);

@@ -62,6 +62,8 @@ Result<Value> parse_export_name(const std::string& text) {
   return Value{.text = text, .items = absl::StrSplit(name->to_string(), absl::MaxSplits('/', 1))};
 }
 
+Status validate_snapshot_name(std::string_view text) { return ExportName::parse_snapshot(text).status(); }
+
 Result<Value> parse_choice(const Parameter& parameter, const std::string& text) {
   const std::vector<std::string> choices = absl::StrSplit(parameter.value_name, '|');
   const auto choice = std::ranges::find(choices, absl::AsciiStrToLower(text));
@@ -102,6 +104,15 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
       return parse_qualified_name(parameter, stripped);
     case ValueType::kExportName:
       return parse_export_name(stripped);
+    case ValueType::kPoolOrVolume:
+      if (stripped.find('/') != std::string::npos) return parse_qualified_name(parameter, stripped);
+      FEDPOOL_RETURN_IF_ERROR(validate_name(stripped));
+      return Value{.text = stripped, .items = {stripped, ""}};
+    case ValueType::kSnapshotName:
+      FEDPOOL_RETURN_IF_ERROR(validate_snapshot_name(stripped));
+      return Value{.text = stripped};
+    case ValueType::kSnapshotList:
+      return parse_list(stripped, validate_snapshot_name);
     case ValueType::kHost:
       if (!validate_address(stripped + ":1").ok()) {
         return make_value_error(stripped, "is not a host name, IPV4 or [IPV6]");
@@ -147,6 +158,9 @@ std::string get_value_name(const Parameter& parameter) {
                                                             {ValueType::kNameList, "NAME[,...]"},
                                                             {ValueType::kQualifiedName, "POOL/NAME"},
                                                             {ValueType::kExportName, "POOL/NAME[/ID]"},
+                                                            {ValueType::kPoolOrVolume, "POOL[/VOLUME]"},
+                                                            {ValueType::kSnapshotName, "POOL/VOLUME@NAME[/ID]"},
+                                                            {ValueType::kSnapshotList, "POOL/VOLUME@NAME[,...]"},
                                                             {ValueType::kHost, "HOST"},
                                                             {ValueType::kAddress, "HOST:PORT"},
                                                             {ValueType::kAddressList, "HOST:PORT[,...]"},

@@ -20,6 +20,9 @@ enum class ValueType {
   kNameList,
   kQualifiedName,  // "POOL/NAME"
   kExportName,     // "POOL/NAME" or "POOL/NAME/ID". The second item is all that follows the pool.
+  kPoolOrVolume,   // "POOL" or "POOL/NAME"
+  kSnapshotName,   // "POOL/VOLUME@NAME" or "POOL/VOLUME@NAME/ID"
+  kSnapshotList,
   kHost,
   kAddress,
   kAddressList,

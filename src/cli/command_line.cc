@@ -23,10 +23,11 @@ struct Selection {
 
 void add_parameters(CLI::App& app, const std::vector<Parameter>& parameters, Settings& settings) {
   for (const Parameter& parameter : parameters) {
-    const auto store_text = [&settings, parameter](const std::string& text) {
+    const bool takes_many_words = parameter.type == ValueType::kNameList || parameter.type == ValueType::kSnapshotList;
+    const auto store_text = [&settings, parameter, takes_many_words](const std::string& text) {
       const auto [setting, is_new] = settings.emplace(parameter.name, Setting{text, parameter.name});
       if (is_new) return;
-      if (parameter.type != ValueType::kAttachmentList && parameter.type != ValueType::kNameList &&
+      if (!takes_many_words && parameter.type != ValueType::kAttachmentList &&
           parameter.type != ValueType::kAddressList) {
         throw CLI::ArgumentMismatch(parameter.name + " is given more than once");
       }
@@ -37,7 +38,7 @@ void add_parameters(CLI::App& app, const std::vector<Parameter>& parameters, Set
             ? app.add_flag(parameter.name)
             : app.add_option(parameter.is_flag() ? parameter.name
                                                  : fmt::format("argument{}", app.get_options().size()));
-    if (parameter.type == ValueType::kNameList) option->expected(1, -1)->allow_extra_args();
+    if (takes_many_words) option->expected(1, -1)->allow_extra_args();
     option->take_all()->each(store_text);
   }
 }

@@ -20,6 +20,7 @@ std::vector<CommandGroup> make_command_groups() {
           make_server_commands(),
           make_pool_commands(),
           make_volume_commands(),
+          make_snapshot_commands(),
           make_gateway_commands(),
           make_credential_commands(),
           make_secret_commands(),

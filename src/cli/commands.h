@@ -14,6 +14,7 @@ CommandGroup make_cluster_commands();
 CommandGroup make_server_commands();
 CommandGroup make_pool_commands();
 CommandGroup make_volume_commands();
+CommandGroup make_snapshot_commands();
 CommandGroup make_gateway_commands();
 CommandGroup make_credential_commands();
 CommandGroup make_secret_commands();

@@ -13,6 +13,7 @@ admin::TargetChange get_target_change(const Arguments& arguments) {
   if (arguments.contains("--copies")) change.set_copies(arguments.get_number("--copies"));
   if (arguments.contains("--write-percent")) change.set_write_percent(arguments.get_number("--write-percent"));
   if (arguments.contains("--request-size")) change.set_request_bytes(arguments.get_number("--request-size"));
+  if (arguments.contains("--snapshot-limit")) change.set_snapshot_limit_bytes(arguments.get_number("--snapshot-limit"));
   return change;
 }
 
@@ -94,7 +95,10 @@ std::vector<Parameter> make_target_parameters(const Parameter& name, bool is_new
       {.name = "--request-size",
        .type = ValueType::kSize,
        .help = "Largest usual request, 4KiB to 1MiB; smaller writes cost less, and larger requests need a higher --p99",
-       .default_value = is_new ? "16KiB" : ""}};
+       .default_value = is_new ? "16KiB" : ""},
+      {.name = "--snapshot-limit",
+       .type = ValueType::kSize,
+       .help = "Snapshot data at which expendable snapshots expire, or new ones are refused; by default the capacity"}};
 }
 
 }  // namespace
@@ -145,7 +149,7 @@ CommandGroup make_pool_commands() {
             .run = run_in_session<show_slo>},
            {.name = "delete",
             .summary = "Delete a pool and all of its volumes",
-            .details = "This cannot be undone. Refused while a volume is attached.",
+            .details = "This cannot be undone. Refused while a volume is attached, or a snapshot is held.",
             .parameters = {name, {.name = "--force", .help = "Delete even if a volume is attached"}},
             .run = run_in_session<delete_pool>}}};
 }

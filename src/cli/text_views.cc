@@ -12,6 +12,7 @@
 #include "base/server_ref.h"
 #include "cli/output.h"
 #include "membership/server_record.h"
+#include "pool/snapshots/snapshot_space.h"
 #include "shaper/write_cost.h"
 
 namespace fedpool::cli {
@@ -247,10 +248,12 @@ std::string format_text(const admin::DrainStatus& status) {
 }
 
 std::string format_text(const proto::PoolTarget& target) {
-  return fmt::format("{}, {} IOPS ({}% writes{}), p99 {}, {} {}\n", format_size(target.capacity_bytes()),
-                     format_count(target.iops()), target.write_percent(),
-                     target.request_bytes() == 0 ? "" : ", requests of " + format_size(target.request_bytes()),
-                     format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies");
+  return fmt::format(
+      "{}, {} IOPS ({}% writes{}), p99 {}, {} {}{}\n", format_size(target.capacity_bytes()),
+      format_count(target.iops()), target.write_percent(),
+      target.request_bytes() == 0 ? "" : ", requests of " + format_size(target.request_bytes()),
+      format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies",
+      target.snapshot_limit_bytes() == 0 ? "" : ", snapshots up to " + format_size(target.snapshot_limit_bytes()));
 }
 
 std::string format_text(const proto::PoolStatus& pool) {
@@ -267,6 +270,13 @@ std::string format_text(const proto::PoolStatus& pool) {
   for (const std::string& reason : pool.reasons()) summary.add_row({"Reason", reason});
   for (const std::string& warning : pool.warnings()) summary.add_row({"Warning", warning});
   summary.add_row({"Volumes", format_committed_value(pool, format_names(volumes))});
+  if (pool.snapshot_count() > 0 || pool.snapshot_granted_bytes() > 0) {
+    summary.add_row(
+        {"Snapshots", fmt::format("{}; {} used, {} granted, limit {}", format_count(pool.snapshot_count()),
+                                  admin::has_used_bytes(pool) ? format_size(pool.snapshot_used_bytes()) : "?",
+                                  format_size(pool.snapshot_granted_bytes()),
+                                  format_size(pool::get_snapshot_limit(pool.target())))});
+  }
   summary.add_row({"Manager", pool.manager().empty() ? "none" : pool.manager()});
   summary.add_row({"Voters", format_names(voters)});
   summary.add_row({"Members", format_names(pool.members())});
@@ -322,6 +332,18 @@ std::string format_text(const std::vector<admin::VolumeInfo>& volumes) {
   Table table({"NAME", ">SIZE", "EXPORT"});
   for (const admin::VolumeInfo& volume : volumes) {
     table.add_row({volume.pool_name + "/" + volume.volume_name, format_size(volume.size_bytes), volume.export_name});
+  }
+  return table.format_rows();
+}
+
+std::string format_text(const std::vector<admin::SnapshotInfo>& snapshots) {
+  Table table({"NAME", "TIME", ">SIZE", "STATE", "EXPORT"});
+  for (const auto& [name, record] : snapshots) {
+    table.add_row({name.to_short_string(), admin::format_unix_seconds(record.unix_time_ms() / 1000),
+                   format_size(record.size_bytes()),
+                   admin::get_snapshot_state_name(record) + (record.is_expendable() ? ",expendable" : "") +
+                       (record.is_held() ? ",held" : ""),
+                   name.to_string()});
   }
   return table.format_rows();
 }

@@ -15,6 +15,7 @@ std::string format_text(const std::vector<proto::PoolStatus>& pools);
 std::string format_text(const std::vector<proto::PoolEvent>& events);
 std::string format_text(const std::vector<admin::VolumeInfo>& volumes);
 std::string format_text(const admin::VolumeDetails& details);
+std::string format_text(const std::vector<admin::SnapshotInfo>& snapshots);
 std::string format_text(const admin::SloReport& report);
 // Returns a line of the PSK file that QEMU and libnbd read.
 std::string format_text(const proto::PoolCredential& credential);

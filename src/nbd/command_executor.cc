@@ -1,5 +1,8 @@
 #include "nbd/command_executor.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/log.h"
 
 namespace fedpool::nbd {
@@ -31,6 +34,13 @@ uint64_t get_part_length(const Request& request, uint64_t offset, uint64_t part_
   return std::min(round_up(offset + 1, part_bytes), request.offset + request.length) - offset;
 }
 
+CommandExecutor::CommandExecutor(Scheduler& scheduler, Channel& channel, Attachment attachment,
+                                 const client::RequestOrigin& origin)
+    : scheduler_(scheduler), channel_(channel), attachment_(std::move(attachment)), origin_(origin) {
+  for (const uint64_t base_id : attachment_.base_snapshot_ids)
+    change_listers_.emplace_back(attachment_.get_snapshot(), base_id);
+}
+
 std::optional<uint16_t> CommandExecutor::get_permitted_flags(uint16_t command) const {
   switch (command) {
     case kCommandRead:
@@ -43,7 +53,7 @@ std::optional<uint16_t> CommandExecutor::get_permitted_flags(uint16_t command) c
       // Zeroing is a metadata update, and the pool's grants keep the space provisioned.
       return kFlagFua | kFlagNoHole | kFlagFastZero;
     case kCommandBlockStatus:
-      if (attachment_.has_allocation_context) return kFlagFua | kFlagOneExtent;
+      if (attachment_.has_allocation_context || !change_listers_.empty()) return kFlagFua | kFlagOneExtent;
       return std::nullopt;
     default:
       return std::nullopt;
@@ -55,6 +65,8 @@ ErrorCode CommandExecutor::validate_request(const Request& request) const {
   const std::optional<uint16_t> permitted_flags = get_permitted_flags(command);
   if (!permitted_flags || (request.flags & ~*permitted_flags) != 0) return kErrorInvalid;
   if (command == kCommandFlush) return kSuccess;
+  if (attachment_.name.is_snapshot() && command != kCommandRead && command != kCommandBlockStatus)
+    return kErrorPermission;
   if (request.offset > attachment_.size_bytes || request.length > attachment_.size_bytes - request.offset) {
     return command == kCommandWrite || command == kCommandWriteZeroes ? kErrorNoSpace : kErrorInvalid;
   }
@@ -79,20 +91,9 @@ Task<bool> CommandExecutor::execute_request(const Request& request, Buffer paylo
     status = data.status();
   } else if (request.command == kCommandWrite) {
     status = co_await volume.write(request.offset, std::move(payload), origin_);
-  } else if (request.command == kCommandBlockStatus && (request.flags & kFlagOneExtent) != 0) {
-    const auto extent = co_await first_extent_finder_.find_first_extent(request.offset, request.length);
-    if (extent.ok()) {
-      send_extents(request, {&*extent, 1});
-      co_return true;
-    }
-    status = extent.status();
   } else if (request.command == kCommandBlockStatus) {
-    const auto extents = co_await volume.get_allocation(request.offset, request.length);
-    if (extents.ok()) {
-      send_extents(request, *extents);
-      co_return true;
-    }
-    status = extents.status();
+    status = co_await send_block_status(request);
+    if (status.ok()) co_return true;
   } else {
     status = co_await volume.write_zeroes(request.offset, request.length, origin_);
   }
@@ -193,14 +194,49 @@ void CommandExecutor::send_data(client::BufferList data) {
   for (Buffer& buffer : data) channel_.get_stream().write(std::move(buffer));
 }
 
-void CommandExecutor::send_extents(const Request& request, std::span<const client::AllocationExtent> extents) {
-  extents = extents.first(std::min(extents.size(), kMaxExtentCount));
-  send_chunk_header(request, kChunkBlockStatus, sizeof(Big32) + extents.size() * sizeof(ExtentDescriptor));
-  channel_.write_value(Big32(kAllocationContextId));
-  for (const client::AllocationExtent& extent : extents) {
-    channel_.write_value(ExtentDescriptor{.length = static_cast<uint32_t>(extent.length),
-                                          .flags = extent.is_zero ? kExtentHoleAndZero : 0});
+Task<Result<std::vector<ExtentDescriptor>>> CommandExecutor::list_allocation(const Request& request, size_t max_count) {
+  std::vector<ExtentDescriptor> descriptors;
+  const auto add_extent = [&](const client::AllocationExtent& extent) {
+    descriptors.push_back(
+        {.length = static_cast<uint32_t>(extent.length), .flags = extent.is_zero ? kExtentHoleAndZero : 0});
+  };
+  if (max_count == 1) {
+    const auto extent = co_await first_extent_finder_.find_first_extent(request.offset, request.length);
+    if (!extent.ok()) co_return extent.status();
+    add_extent(*extent);
+  } else {
+    const auto extents = co_await attachment_.volume->get_allocation(request.offset, request.length);
+    if (!extents.ok()) co_return extents.status();
+    std::ranges::for_each(*extents | std::views::take(max_count), add_extent);
   }
+  co_return descriptors;
+}
+
+Task<Status> CommandExecutor::send_block_status(const Request& request) {
+  const uint32_t first_id = attachment_.has_allocation_context ? kAllocationContextId : kFirstDirtyContextId;
+  const uint32_t end_id = kFirstDirtyContextId + change_listers_.size();
+  const size_t max_count = (request.flags & kFlagOneExtent) != 0 ? 1 : kMaxExtentCount / (end_id - first_id);
+  std::vector<std::vector<ExtentDescriptor>> lists;
+  for (uint32_t context_id = first_id; context_id < end_id; ++context_id) {
+    Task<Result<std::vector<ExtentDescriptor>>> query =
+        context_id == kAllocationContextId ? list_allocation(request, max_count)
+                                           : change_listers_[context_id - kFirstDirtyContextId].list_changes(
+                                                 request.offset, request.length, max_count);
+    Result<std::vector<ExtentDescriptor>> descriptors = co_await query;
+    if (!descriptors.ok()) co_return descriptors.status();
+    lists.push_back(*std::move(descriptors));
+  }
+  for (uint32_t context_id = first_id; context_id < end_id; ++context_id) {
+    const std::vector<ExtentDescriptor>& descriptors = lists[context_id - first_id];
+    channel_.write_value(
+        ChunkHeader{.flags = context_id + 1 == end_id ? kChunkDone : uint16_t{0},
+                    .type = kChunkBlockStatus,
+                    .cookie = request.cookie,
+                    .length = static_cast<uint32_t>(sizeof(Big32) + descriptors.size() * sizeof(ExtentDescriptor))});
+    channel_.write_value(Big32(context_id));
+    for (const ExtentDescriptor& descriptor : descriptors) channel_.write_value(descriptor);
+  }
+  co_return absl::OkStatus();
 }
 
 void CommandExecutor::log_failure(const Request& request, const Status& status) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/throttle.h"
+#include "nbd/change_lister.h"
 #include "nbd/first_extent_finder.h"
 #include "nbd/negotiation.h"
 
@@ -15,8 +16,7 @@ struct SplitRequest {
 // Validates the requests of one connection, runs them on its volume and writes their replies.
 class CommandExecutor {
  public:
-  CommandExecutor(Scheduler& scheduler, Channel& channel, Attachment attachment, const client::RequestOrigin& origin)
-      : scheduler_(scheduler), channel_(channel), attachment_(std::move(attachment)), origin_(origin) {}
+  CommandExecutor(Scheduler& scheduler, Channel& channel, Attachment attachment, const client::RequestOrigin& origin);
 
   client::Volume& get_volume() { return *attachment_.volume; }
   [[nodiscard]] ErrorCode validate_request(const Request& request) const;
@@ -42,7 +42,10 @@ class CommandExecutor {
   bool finish_request(const Request& request, const Status& status);
   void send_data_header(const Request& request);
   void send_data(client::BufferList data);
-  void send_extents(const Request& request, std::span<const client::AllocationExtent> extents);
+  // Describes a nonempty prefix of the request's range with at most `max_count` extents.
+  Task<Result<std::vector<ExtentDescriptor>>> list_allocation(const Request& request, size_t max_count);
+  // Sends the reply only if it succeeds.
+  Task<Status> send_block_status(const Request& request);
   void log_failure(const Request& request, const Status& status);
 
   Scheduler& scheduler_;
@@ -51,6 +54,7 @@ class CommandExecutor {
   const client::RequestOrigin& origin_;
   bool requires_chunk_ = false;  // A probe may have begun the next reply as a structured one.
   FirstExtentFinder first_extent_finder_{*attachment_.volume};
+  std::vector<ChangeLister> change_listers_;  // One per Attachment::base_snapshot_ids.
   TimePoint failure_time_ = TimePoint::min();
   Throttle failure_log_{10s};
 };

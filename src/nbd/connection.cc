@@ -126,6 +126,7 @@ Task<Result<std::shared_ptr<client::Volume>>> Connection::reopen_volume(const At
   if (credential_ && pool_->get_usage().connection_count > context_.options.max_connections_per_pool) {
     co_return absl::ResourceExhaustedError("the pool has too many connections");
   }
+  if (attachment.name.is_snapshot()) co_return co_await open_volume_or_snapshot(context_.catalog, attachment.name);
   co_return co_await context_.catalog.reopen_volume(attachment.name, attachment.size_bytes);
 }
 

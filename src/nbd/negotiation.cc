@@ -42,12 +42,20 @@ class PayloadReader {
 };
 
 ExportDescription describe_export(const Attachment& attachment) {
-  uint16_t flags = kHasFlags | kSendFlush | kSendFua | kSendTrim | kSendWriteZeroes | kSendFastZero | kCanMultiConn;
+  uint16_t flags = kHasFlags | kSendFlush | kCanMultiConn;
+  flags |= attachment.name.is_snapshot() ? kReadOnly : kSendFua | kSendTrim | kSendWriteZeroes | kSendFastZero;
   if (attachment.has_structured_replies) flags |= kSendDontFragment;
   return {.size_bytes = attachment.size_bytes, .flags = flags};
 }
 
+bool is_snapshot_name(std::string_view export_name) { return export_name.find('@') != std::string_view::npos; }
+
 Status make_missing_export_error(std::string_view export_name) {
+  if (is_snapshot_name(export_name)) {
+    return absl::NotFoundError(
+        fmt::format("export {} does not exist, or has expired; `fedpool snapshot list` shows the export names",
+                    quote_text(export_name)));
+  }
   return absl::NotFoundError(fmt::format("export {} does not exist; an export name is POOL/VOLUME/ID or POOL/VOLUME",
                                          quote_text(export_name)));
 }
@@ -58,7 +66,25 @@ OptionReplyType get_lookup_error(const Status& status) {
   return absl::IsNotFound(status) ? kReplyUnknown : kReplyPolicy;
 }
 
+// In a listing, a query that ends with a colon matches every context that starts with it, and so does no query at all.
+bool is_context_queried(std::string_view context, const std::vector<std::string>& queries, bool is_list) {
+  return (is_list && queries.empty()) || std::ranges::any_of(queries, [&](const std::string& query) {
+           return query == context || (is_list && query.ends_with(':') && context.starts_with(query));
+         });
+}
+
 }  // namespace
+
+Task<Result<std::shared_ptr<client::Volume>>> open_volume_or_snapshot(client::VolumeCatalog& catalog, ExportName name) {
+  if (!name.is_snapshot()) co_return co_await catalog.open_volume(std::move(name));
+  ExportName volume_name{name.pool_name, name.volume_name, name.unique_id};
+  const Result<std::shared_ptr<client::Snapshot>> snapshot =
+      co_await catalog.open_snapshot(std::move(volume_name), name.snapshot_name);
+  if (!snapshot.ok()) co_return snapshot.status();
+  if (name.snapshot_id != 0 && name.snapshot_id != (*snapshot)->get_snapshot_id())
+    co_return make_missing_export_error(name.to_string());
+  co_return *snapshot;
+}
 
 Task<bool> Negotiation::exchange_greeting() {
   channel_.write_value(Greeting());
@@ -115,7 +141,7 @@ Task<std::optional<Attachment>> Negotiation::negotiate_export(std::optional<Perm
         break;
       case kOptionListMetaContext:
       case kOptionSetMetaContext:
-        handle_meta_context();
+        co_await handle_meta_context();
         break;
       default:
         send_error(kReplyUnsupported, fmt::format("option={} is not supported", option_));
@@ -162,14 +188,17 @@ Task<Value> Negotiation::wait_for_catalog(Task<Value> query) {
 }
 
 Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
-  Result<ExportName> name = ExportName::parse(export_name);
+  if (selected_snapshot_ && selected_snapshot_->first == export_name) co_return selected_snapshot_->second;
+  Result<ExportName> name =
+      is_snapshot_name(export_name) ? ExportName::parse_snapshot(export_name) : ExportName::parse(export_name);
   if (!name.ok() || (permitted_pool_ && permitted_pool_->name != name->pool_name)) {
     co_return make_missing_export_error(export_name);
   }
-  const auto volume = co_await wait_for_catalog(catalog_.open_volume(*name));
+  const auto volume = co_await wait_for_catalog(open_volume_or_snapshot(catalog_, *name));
   if (!volume.ok())
     co_return absl::IsNotFound(volume.status()) ? make_missing_export_error(export_name) : volume.status();
   name->unique_id = (*volume)->get_unique_id();
+  if (name->is_snapshot()) name->snapshot_id = static_cast<const client::Snapshot&>(**volume).get_snapshot_id();
   if (permitted_pool_ && !is_volume_of_pool(name->unique_id, permitted_pool_->pool_id)) {
     co_return make_missing_export_error(export_name);
   }
@@ -239,24 +268,42 @@ Task<> Negotiation::handle_list() {
   send_reply(kReplyAck);
 }
 
-void Negotiation::handle_meta_context() {
+Task<> Negotiation::handle_meta_context() {
   const bool is_list = option_ == kOptionListMetaContext;
-  if (!is_list) allocation_export_.reset();
-  if (!is_list && !has_structured_replies_)
-    return send_error(kReplyInvalid, "SET_META_CONTEXT requires STRUCTURED_REPLY");
+  if (!is_list) {
+    allocation_export_.reset();
+    selected_snapshot_.reset();
+    if (!has_structured_replies_) co_return send_error(kReplyInvalid, "SET_META_CONTEXT requires STRUCTURED_REPLY");
+  }
   PayloadReader reader(payload_);
-  const std::string_view export_name = reader.read_string();
+  const std::string export_name(reader.read_string());
   const uint32_t query_count = reader.read_number<Big32>();
-  bool is_selected = is_list && query_count == 0;
-  for (uint32_t index = 0; index < query_count && reader.is_valid(); ++index) {
-    const std::string_view query = reader.read_string();
-    is_selected |= query == kAllocationContext || (is_list && query == "base:");
+  std::vector<std::string> queries;
+  while (queries.size() < query_count && reader.is_valid()) queries.emplace_back(reader.read_string());
+  if (!reader.is_complete()) co_return send_error(kReplyInvalid, "the export name or a query has an invalid length");
+  Result<Attachment> snapshot;
+  if (is_snapshot_name(export_name)) {
+    snapshot = co_await open_export(export_name);
+    if (!snapshot.ok()) co_return send_error(get_lookup_error(snapshot.status()), get_message(snapshot.status()));
   }
-  if (!reader.is_complete()) return send_error(kReplyInvalid, "the export name or a query has an invalid length");
-  if (is_selected) {
+  const auto send_context = [&](uint32_t context_id, std::string_view context) {
+    send_reply(kReplyMetaContext, get_object_bytes(Big32(is_list ? 0 : context_id)), context);
+  };
+  if (is_context_queried(kAllocationContext, queries, is_list)) {
     if (!is_list) allocation_export_ = export_name;
-    send_reply(kReplyMetaContext, get_object_bytes(Big32(is_list ? 0 : kAllocationContextId)), kAllocationContext);
+    send_context(kAllocationContextId, kAllocationContext);
   }
+  if (!snapshot.ok()) co_return send_reply(kReplyAck);
+  std::vector<uint64_t>& base_ids = snapshot->base_snapshot_ids;
+  for (const client::SnapshotName& base : snapshot->get_snapshot().list_earlier_snapshots()) {
+    const std::string context = std::string(kDirtyContextPrefix) + base.name;
+    if (!is_context_queried(context, queries, is_list) || (!is_list && base_ids.size() == kMaxDirtyContextCount))
+      continue;
+    send_context(kFirstDirtyContextId + base_ids.size(), context);
+    base_ids.push_back(base.snapshot_id);
+  }
+  snapshot->has_allocation_context = allocation_export_ == export_name;
+  if (!is_list) selected_snapshot_.emplace(export_name, *std::move(snapshot));
   send_reply(kReplyAck);
 }
 

@@ -13,9 +13,17 @@ struct Attachment {
   uint64_t size_bytes = 0;  // As announced to the client.
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  // The earlier snapshots whose changes are selected. Their contexts are numbered from kFirstDirtyContextId.
+  std::vector<uint64_t> base_snapshot_ids;
   // When the client was last seen connected. It cannot have sent a request before, because it awaited the last reply.
   TimePoint open_time = TimePoint::min();
+
+  // Requires name.is_snapshot().
+  [[nodiscard]] client::Snapshot& get_snapshot() const { return static_cast<client::Snapshot&>(*volume); }
 };
+
+// Opens the volume or the snapshot `name`. Fails with kNotFound if it has another ID than `name` has.
+Task<Result<std::shared_ptr<client::Volume>>> open_volume_or_snapshot(client::VolumeCatalog& catalog, ExportName name);
 
 // The only pool that a TLS client may use. A later pool of the same name has another ID.
 struct PermittedPool {
@@ -52,7 +60,7 @@ class Negotiation {
   Task<std::optional<Attachment>> handle_export_name();
   Task<std::optional<Attachment>> handle_info();
   Task<> handle_list();
-  void handle_meta_context();
+  Task<> handle_meta_context();
   void handle_structured_reply();
 
   Scheduler& scheduler_;
@@ -64,6 +72,9 @@ class Negotiation {
   bool omits_padding_ = false;
   bool has_structured_replies_ = false;
   std::optional<std::string> allocation_export_;  // The export for which base:allocation was selected.
+  // The snapshot for which contexts were selected, with the name by which it was. A later snapshot of that name
+  // may have other predecessors.
+  std::optional<std::pair<std::string, Attachment>> selected_snapshot_;
 };
 
 }  // namespace fedpool::nbd

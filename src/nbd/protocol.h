@@ -29,6 +29,11 @@ inline constexpr size_t kExportPaddingBytes = 124;
 inline constexpr std::string_view kAllocationContext = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 1;
 inline constexpr uint32_t kExtentHoleAndZero = 3;
+// Followed by the name of an earlier snapshot.
+inline constexpr std::string_view kDirtyContextPrefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t kFirstDirtyContextId = 2;
+inline constexpr size_t kMaxDirtyContextCount = 8;
+inline constexpr uint32_t kExtentDirty = 1;
 
 enum HandshakeFlag : uint16_t { kFixedNewstyle = 1, kNoZeroes = 2 };
 
@@ -62,6 +67,7 @@ enum InfoType : uint16_t { kInfoExport = 0, kInfoBlockSize = 3 };
 
 enum ExportFlag : uint16_t {
   kHasFlags = 1 << 0,
+  kReadOnly = 1 << 1,
   kSendFlush = 1 << 2,
   kSendFua = 1 << 3,
   kSendTrim = 1 << 5,
@@ -92,7 +98,14 @@ enum CommandFlag : uint16_t {
 inline constexpr uint16_t kChunkDone = 1;
 enum ChunkType : uint16_t { kChunkNone = 0, kChunkData = 1, kChunkBlockStatus = 5, kChunkError = 0x8001 };
 
-enum ErrorCode : uint32_t { kSuccess = 0, kErrorIo = 5, kErrorInvalid = 22, kErrorNoSpace = 28, kErrorOverflow = 75 };
+enum ErrorCode : uint32_t {
+  kSuccess = 0,
+  kErrorPermission = 1,
+  kErrorIo = 5,
+  kErrorInvalid = 22,
+  kErrorNoSpace = 28,
+  kErrorOverflow = 75
+};
 
 struct Greeting {
   Big64 magic = kGreetingMagic;

@@ -18,6 +18,10 @@ tests:
       # Above its budget for the first four samples.
       - {series: 'fedpool_pool_delivered_iops{pool="slow"}', values: 2000x3 900x6}
       - {series: 'fedpool_pool_target_iops{pool="slow"}', values: 1000x10}
+      - {series: 'fedpool_pool_snapshot_used_bytes{pool="slow"}', values: 79x10}
+      - {series: 'fedpool_pool_snapshot_limit_bytes{pool="slow"}', values: 100x10}
+      - {series: 'fedpool_pool_snapshot_used_bytes{pool="single"}', values: 80x10}
+      - {series: 'fedpool_pool_snapshot_limit_bytes{pool="single"}', values: 100x10}
     promql_expr_test:
       - expr: count by (alertname, pool) (ALERTS)
         eval_time: 3m
@@ -30,3 +34,4 @@ tests:
           - {labels: '{alertname="FedpoolScrapeFailed"}', value: 1}
           - {labels: '{alertname="FedpoolDirectoryUnavailable"}', value: 1}
           - {labels: '{alertname="FedpoolLatencyAboveTarget", pool="slow"}', value: 1}
+          - {labels: '{alertname="FedpoolSnapshotLimitNear", pool="single"}', value: 1}

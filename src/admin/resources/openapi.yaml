@@ -338,7 +338,81 @@ paths:
     delete:
       operationId: deleteVolume
       parameters: [{$ref: "#/components/parameters/force"}]
-      summary: Delete a volume. Refused while it is attached.
+      summary: Delete a volume and its snapshots. Refused while it is attached, or a snapshot is held.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/snapshots:
+    parameters: [{$ref: "#/components/parameters/pool"}]
+    get:
+      operationId: listPoolSnapshots
+      summary: List the snapshots of all volumes.
+      responses:
+        "200": {$ref: "#/components/responses/Snapshots"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/snapshots/{snapshot}:
+    parameters: [{$ref: "#/components/parameters/pool"}, {$ref: "#/components/parameters/snapshot"}]
+    put:
+      operationId: createSnapshots
+      summary: Take a snapshot of several volumes at one instant. Fails with 409 if one has a snapshot of this name.
+      parameters:
+        - name: volumes
+          in: query
+          required: true
+          explode: false
+          schema: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Name"}}
+        - {$ref: "#/components/parameters/expendable"}
+      responses:
+        "201": {$ref: "#/components/responses/Snapshots"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/snapshots:
+    parameters: [{$ref: "#/components/parameters/pool"}, {$ref: "#/components/parameters/volume"}]
+    get:
+      operationId: listSnapshots
+      summary: List the snapshots of a volume, oldest first.
+      responses:
+        "200": {$ref: "#/components/responses/Snapshots"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}:
+    parameters:
+      - {$ref: "#/components/parameters/pool"}
+      - {$ref: "#/components/parameters/volume"}
+      - {$ref: "#/components/parameters/snapshot"}
+    get:
+      operationId: getSnapshot
+      summary: Get a snapshot.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: createSnapshot
+      summary: Take a snapshot. Fails with 409 if the volume has one of this name.
+      parameters: [{$ref: "#/components/parameters/expendable"}]
+      responses:
+        "201": {$ref: "#/components/responses/Snapshots"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSnapshot
+      summary: Delete a snapshot. Refused while it is held.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/hold:
+    parameters:
+      - {$ref: "#/components/parameters/pool"}
+      - {$ref: "#/components/parameters/volume"}
+      - {$ref: "#/components/parameters/snapshot"}
+    put:
+      operationId: holdSnapshot
+      summary: Prevent the expiry of a snapshot, and the deletion of it, its volume and its pool.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: releaseSnapshot
+      summary: End the hold.
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -426,6 +500,8 @@ components:
     server: {name: server, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     pool: {name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     volume: {name: volume, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    snapshot: {name: snapshot, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    expendable: {name: expendable, in: query, description: Let the snapshot expire if space is short., schema: {type: boolean}}
     gateway: {name: gateway, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     host: {name: host, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     rack: {name: rack, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -453,6 +529,9 @@ components:
     Creation:
       description: 201 if the object was created; 200 if it exists with the same parameters, or a dry run found room.
       content: {application/json: {schema: {$ref: "#/components/schemas/Creation"}}}
+    Snapshots:
+      description: Success.
+      content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}}}
     Metrics:
       description: Prometheus text exposition.
       headers: {Age: {$ref: "#/components/headers/Age"}}
@@ -481,6 +560,10 @@ components:
         copies: {type: integer, description: "1 to 5. The default of a new pool is 3."}
         write_percent: {type: integer, description: "0 to 100. The default of a new pool is 50."}
         request_bytes: {type: integer, description: "Largest usual request, 4096 to 1048576. The default of a new pool is 16384."}
+        snapshot_limit_bytes:
+          type: integer
+          format: int64
+          description: "At this use, expendable snapshots expire, or new ones are refused. Follows the capacity until it is set."
     NewTarget:
       allOf: [{$ref: "#/components/schemas/Target"}, {required: [capacity_bytes, iops, p99_ms]}]
     VolumeSize:
@@ -498,6 +581,20 @@ components:
         volume: {type: string}
         size_bytes: {type: integer, format: int64}
         is_blocked: {type: boolean, description: "Only in a pool's status, and only if true: the volume has blocks in a shard that serves no writes, and perhaps no reads."}
+    Snapshot:
+      type: object
+      required: [name, pool, volume, snapshot, export, size_bytes, time, state, is_expendable, is_held]
+      properties:
+        name: {type: string, description: "POOL/VOLUME@SNAPSHOT. As an NBD export name, it also matches a later snapshot of that name."}
+        pool: {type: string}
+        volume: {type: string}
+        snapshot: {type: string}
+        export: {type: string, description: "POOL/VOLUME@SNAPSHOT/ID, the NBD export name that is never reused."}
+        size_bytes: {type: integer, format: int64}
+        time: {type: string, format: date-time}
+        state: {type: string, enum: [pending, ready, expired], description: Only a ready snapshot can be read.}
+        is_expendable: {type: boolean}
+        is_held: {type: boolean}
     Attachment:
       type: object
       required: [gateway, address, connection_count, report_age_ms]
@@ -662,7 +759,7 @@ components:
           nullable: true
           description: >-
             Null during an election. Then delivered, used_bytes, min_copy_count, move_count and moves are null. If no
-            voter answers, so are standbys, granted, volumes, shard_count and counters, and the rest is as last known.
+            voter answers, so are standbys, granted, snapshots, volumes, shard_count and counters, and the rest is as last known.
         members: {$ref: "#/components/schemas/Strings"}
         standbys: {type: array, nullable: true, items: {type: string}}
         voters: {$ref: "#/components/schemas/Strings"}
@@ -674,6 +771,14 @@ components:
           additionalProperties: {type: integer, format: int64}
         delivered: {$ref: "#/components/schemas/Delivered"}
         used_bytes: {type: integer, format: int64, nullable: true, description: "Tenant data, counted once."}
+        snapshots:
+          type: object
+          nullable: true
+          required: [count, used_bytes, granted_bytes]
+          properties:
+            count: {type: integer}
+            used_bytes: {type: integer, format: int64, nullable: true, description: "Data that only snapshots have, counted once."}
+            granted_bytes: {type: integer, format: int64, description: "Granted beyond the capacity, counted once."}
         volumes: {type: array, nullable: true, items: {$ref: "#/components/schemas/Volume"}}
         shard_count: {type: integer, nullable: true}
         min_copy_count: {type: integer, nullable: true, description: "Fewest complete, reachable copies of any shard."}

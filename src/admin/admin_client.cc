@@ -145,15 +145,15 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
 }
 
 // For admin_client_snapshots.cc.
-template rpc::ResponseTask<proto::CreateSnapshotRequest> AdminClient::call_manager(std::string,
-                                                                                   proto::CreateSnapshotRequest,
-                                                                                   std::string*);
-template rpc::ResponseTask<proto::DeleteSnapshotRequest> AdminClient::call_manager(std::string,
-                                                                                   proto::DeleteSnapshotRequest,
-                                                                                   std::string*);
-template rpc::ResponseTask<proto::SetSnapshotHoldRequest> AdminClient::call_manager(std::string,
-                                                                                    proto::SetSnapshotHoldRequest,
-                                                                                    std::string*);
+template Task<Result<proto::CreateSnapshotRequest::Response>> AdminClient::call_manager(std::string,
+                                                                                        proto::CreateSnapshotRequest,
+                                                                                        std::string*);
+template Task<Result<proto::DeleteSnapshotRequest::Response>> AdminClient::call_manager(std::string,
+                                                                                        proto::DeleteSnapshotRequest,
+                                                                                        std::string*);
+template Task<Result<proto::SetSnapshotHoldRequest::Response>> AdminClient::call_manager(std::string,
+                                                                                         proto::SetSnapshotHoldRequest,
+                                                                                         std::string*);
 
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
   const Result<proto::PoolRef> registered = co_await directory_.find_pool(pool_name);

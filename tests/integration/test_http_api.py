@@ -91,6 +91,30 @@ def run_server_with_host(cluster: LocalCluster, host: str) -> Iterator[subproces
                 server.kill()
 
 
+def check_snapshot_operations(api: ApiClient) -> None:
+    """Requires the volume db/disk."""
+    path = "pools/db/volumes/disk/snapshots/first"
+    assert api.send_request("PATCH", "pools/db", {"snapshot_limit_bytes": MIB})["snapshot_limit_bytes"] == MIB
+    [snapshot] = api.send_request("PUT", f"{path}?expendable=true", expected_status=201)
+    assert (snapshot["name"], snapshot["state"], snapshot["is_expendable"]) == ("db/disk@first", "ready", True)
+    api.send_request("PUT", path, expected_status=409)
+    api.send_request("PUT", f"{path}/hold", expected_status=204)
+    assert api.send_request("GET", path) == snapshot | {"is_held": True}
+    api.send_request("DELETE", path, expected_status=409)
+    api.send_request("DELETE", f"{path}/hold", expected_status=204)
+    api.send_request("DELETE", path, expected_status=204)
+    api.send_request("DELETE", path, expected_status=404)
+
+    api.send_request("PUT", "pools/db/volumes/log", {"size_bytes": MIB}, expected_status=201)
+    for query, status in (("", 400), ("volumes=", 400), ("volumes=disk,a@b", 400), ("volumes=disk,other", 404)):
+        api.send_request("PUT", f"pools/db/snapshots/both?{query}", expected_status=status)
+    snapshots = api.send_request("PUT", "pools/db/snapshots/both?volumes=log%2Cdisk", expected_status=201)
+    assert [snapshot["name"] for snapshot in snapshots] == ["db/disk@both", "db/log@both"]
+    assert api.send_request("GET", "pools/db/snapshots") == snapshots
+    assert api.send_request("GET", "pools/db/volumes/log/snapshots") == snapshots[1:]
+    assert api.send_request("GET", "pools/db")["snapshots"]["count"] == 2
+
+
 def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> None:
     assert api.send_request("PUT", "cluster") == {"outcome": "already_exists"}
     assert api.send_request("DELETE", "gateways/host-1/credential") == {"closed_link_count": 0, "silent_servers": []}
@@ -120,6 +144,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
         "copies": 3,
         "write_percent": 50,
         "request_bytes": 16384,
+        "snapshot_limit_bytes": TARGET["capacity_bytes"],
     }
     assert api.send_request("GET", "pools/db")["target"] == cluster.cli.get_pool("db")["target"]
     assert api.send_request("GET", "pools/db/events")[0]["kind"] == "pool_created"
@@ -130,6 +155,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     assert api.send_request("GET", "pools/db/slo?since_s=60")["attainment"] is None
     api.send_request("PATCH", "pools/db/volumes/disk", {"size_bytes": 2 * MIB}, expected_status=204)
     assert api.send_request("GET", "pools/db/volumes")[0]["size_bytes"] == 2 * MIB
+    check_snapshot_operations(api)
     api.send_request("DELETE", "pools/db/volumes/disk", expected_status=204)
 
     assert api.send_request("PUT", "pools/db/credentials/host")["identity"] == "db+host"

@@ -117,6 +117,12 @@ struct MemoryCatalog final : client::VolumeCatalog {
     co_return volume_by_pool[name.pool_name];
   }
 
+  Task<Result<std::shared_ptr<client::Snapshot>>> open_snapshot(ExportName name, std::string snapshot_name) override {
+    if (!snapshot || name.to_short_string() != "a/disk" || snapshot_name != "new")
+      co_return absl::NotFoundError("no such snapshot");
+    co_return snapshot;
+  }
+
   Task<Result<std::vector<std::string>>> list_pools() override { co_return std::vector<std::string>{"a", "b"}; }
   Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name, std::optional<PoolId> pool_id) override {
     if (pool_id && *pool_id != volume_by_pool[pool_name]->pool_id) co_return absl::NotFoundError("no such pool");
@@ -133,6 +139,7 @@ struct MemoryCatalog final : client::VolumeCatalog {
 
   std::map<std::string, std::shared_ptr<MemoryVolume>> volume_by_pool;
   std::map<std::pair<std::string, std::string>, std::string> keys;  // By pool and identity.
+  std::shared_ptr<client::Snapshot> snapshot;                       // Of a/disk, with the name "new".
   Status credential_error;
   Duration credential_delay{};
   Status lookup_error;

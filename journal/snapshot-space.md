@@ -1,0 +1,40 @@
+# The space of snapshots
+
+## Problem
+
+A snapshot grows with the tenant's writes, long after it was admitted. Its space must be granted (promise 3), must not take what other
+volumes have reserved, and must run out with an error and never with a lost snapshot or a blocked read. The data path adds a constraint:
+it preserves a block *after* the write is acknowledged, so the write to a slot cannot be refused.
+
+## Decision
+
+**A shard's allowance is one more dimension of its grants. Members count, the manager resizes, and the gateway stops new writes.**
+[docs/internals/space.md](../docs/internals/space.md#snapshots) has the rules. Repairs, moves, rebuilds and the ledger carry the new
+dimension as they carry IOPS, and a grant that cannot grow moves as it does for a raised target.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Where does the space come from? | Beyond the pool's capacity. | The design first took unallocated capacity. `volume create` would then fail in a pool that shows free capacity, or wait for an auction. On a sold-out fleet, the operator now lowers `--capacity` instead. |
+| May slots use the unwritten part of volumes? | No. | That needs no count at the gate and absorbs bursts, but the first write to a volume *without* snapshots could then fail. |
+| Who stops a write? | The gateway, before the write has a version, on a flag in any replica's reply. | A refusing replica makes the gateway fail over to the standby, whose synchronization then fills that replica anyway. The refused write also holds the watermark and the queue for 25 s, and with them the deletion that would free space. |
+| How is the count kept? | From the leaf summaries, 50 ms after a write to a slot. Until then each such write counts as new data. | A counter in the store must know `slot_blocks` during replay, and needs a checkpoint field. |
+| How large is the headroom? | From the target: 30 s of its writes, at least 2% and 16 MiB, at most the volumes' size. | The growth of the last ten minutes is state that a new manager lacks, and is 0 when a burst begins. |
+| What does the ledger check? | Only capacity. | As ordinary growth, an allowance would be refused for IOPS, latency or a pending repair: exactly during a rack failure. |
+| May it borrow the reserve for repairs? | No. | On a full fleet, snapshots would take the reserve of every server. |
+| What bounds the use beyond the limit? | Nothing has to. Without a new snapshot, each block is preserved at most once more. | A second, hard limit. |
+| Who expires a snapshot? | Only the manager, one at a time, after the running cleanups. | An owner that expires without a manager needs holds in every control block. Holds are now one bit in the catalog. The price: without a manager, writes fail after the headroom even if a snapshot is expendable. |
+
+A leaving replica does not stop writes, because a move of 56 GiB outlasts the headroom. It overflows into its server's ungranted space,
+which the ledger does not sell while it is in use.
+
+A recovery that gives up known writes expires the snapshots of that shard's volumes. A survivor can have a write without the entry that
+preserved its block, and a read would then return a later snapshot's entry. If the plan only warns of a move that no survivor knows of, the
+snapshots stay: that warning accompanies every loss of two racks, and would cost every snapshot although nothing is lost.
+
+## Figures
+
+Simulated, with a runner that does no I/O: the first creation in a volume takes 19 ms instead of 11, because it waits for the allowances.
+One creation, deletion and cleanup makes six servers send 165 KB instead of 62 KB, since the allowances come and go. With 255 other
+snapshots it is 464 KB instead of 444 KB.
+
+A control block, 4 KiB per volume and shard, is not counted. It stays in the undo allowance.

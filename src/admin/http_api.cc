@@ -98,18 +98,19 @@ Status parse_query(const ApiRoute& route, const std::string& query, ApiCall& cal
 
 // Servers word their errors for the command line. A flag follows a space, which no name contains.
 Status replace_flag_names(const Status& status) {
-  const std::string message = absl::StrReplaceAll(" " + get_message(status), {{" --capacity", " capacity_bytes"},
-                                                                              {" --iops", " iops"},
-                                                                              {" --p99", " p99_ms"},
-                                                                              {" --copies", " copies"},
-                                                                              {" --write-percent", " write_percent"},
-                                                                              {" --request-size", " request_bytes"},
-                                                                              {" --max-iops", " max_iops"},
-                                                                              {" --max-bandwidth", " max_bandwidth"},
-                                                                              {" --snapshot-limit", " snapshot_limit_bytes"},
-{" --size", " size_bytes"},
-                                                                              {" --duration", " duration_ms"},
-                                                                              {" --force", " force=true"}});
+  const std::string message =
+      absl::StrReplaceAll(" " + get_message(status), {{" --capacity", " capacity_bytes"},
+                                                      {" --iops", " iops"},
+                                                      {" --p99", " p99_ms"},
+                                                      {" --copies", " copies"},
+                                                      {" --write-percent", " write_percent"},
+                                                      {" --request-size", " request_bytes"},
+                                                      {" --max-iops", " max_iops"},
+                                                      {" --max-bandwidth", " max_bandwidth"},
+                                                      {" --snapshot-limit", " snapshot_limit_bytes"},
+                                                      {" --size", " size_bytes"},
+                                                      {" --duration", " duration_ms"},
+                                                      {" --force", " force=true"}});
   return {status.code(), message.substr(1)};
 }
 

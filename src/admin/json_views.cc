@@ -106,7 +106,7 @@ Json make_json(const proto::PoolTarget& target) {
                      {"copies", target.copies()},
                      {"write_percent", target.write_percent()},
                      {"request_bytes", shaper::get_request_bytes(target.request_bytes())},
- {"snapshot_limit_bytes", pool::get_snapshot_limit(target)}},
+                     {"snapshot_limit_bytes", pool::get_snapshot_limit(target)}},
                     target.max_iops(), target.max_bandwidth());
 }
 

@@ -99,8 +99,10 @@ std::vector<Parameter> make_target_parameters(const Parameter& name, bool is_new
         .help =
             "Largest usual request, 4KiB to 1MiB; smaller writes cost less, and larger requests need a higher --p99",
         .default_value = is_new ? "16KiB" : ""},
-      {.name = "--snapshot-limit", .type = ValueType::kSize,
-       .help = "Snapshot data at which expendable snapshots expire, or new ones are refused; by default the capacity"}});
+       {.name = "--snapshot-limit",
+        .type = ValueType::kSize,
+        .help =
+            "Snapshot data at which expendable snapshots expire, or new ones are refused; by default the capacity"}});
 }
 
 }  // namespace

@@ -253,13 +253,15 @@ std::string format_text(const admin::DrainStatus& status) {
 }
 
 std::string format_text(const proto::PoolTarget& target) {
-  return fmt::format("{}, {} IOPS ({}% writes{}), p99 {}, {} {}{}{}\n", format_size(target.capacity_bytes()),
-                     format_count(target.iops()), target.write_percent(),
-                     target.request_bytes() == 0 ? "" : ", requests of " + format_size(target.request_bytes()),
-                     format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies",
-   target.snapshot_limit_bytes() == 0 ? "" : ", snapshots up to " + format_size(target.snapshot_limit_bytes()), target.max_iops() + target.max_bandwidth() == 0
-                         ? ""
-                         : ", " + pool::format_limits(target.max_iops(), target.max_bandwidth()));
+  return fmt::format(
+      "{}, {} IOPS ({}% writes{}), p99 {}, {} {}{}{}\n", format_size(target.capacity_bytes()),
+      format_count(target.iops()), target.write_percent(),
+      target.request_bytes() == 0 ? "" : ", requests of " + format_size(target.request_bytes()),
+      format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies",
+      target.snapshot_limit_bytes() == 0 ? "" : ", snapshots up to " + format_size(target.snapshot_limit_bytes()),
+      target.max_iops() + target.max_bandwidth() == 0
+          ? ""
+          : ", " + pool::format_limits(target.max_iops(), target.max_bandwidth()));
 }
 
 std::string format_text(const proto::PoolStatus& pool) {

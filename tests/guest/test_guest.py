@@ -25,7 +25,7 @@ def import_file_system(directory: Path, uri: str) -> None:
 
 
 def make_blockdev_options(server_options: str) -> list[str]:
-    value = find_documented_option("driver=nbd,node-name=").replace("export=db/", f"export={POOL_NAME}/")
+    value = re.sub(r"export=[^,]+", f"export={POOL_NAME}/disk", find_documented_option("driver=nbd,node-name="))
     return ["-blockdev", re.sub(r"server\.type=unix,server\.path=[^,]+", server_options, value)]
 
 

@@ -1,0 +1,182 @@
+// The space of snapshots, with the real data path.
+
+#include "runtime/parallel.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using absl::StatusCode;
+
+constexpr uint64_t kVolumeBytes = 24 * kMiB;
+constexpr uint64_t kWriteBytes = 256 * kKiB;
+constexpr uint64_t kPoolBytes = 64 * kMiB;
+
+// A pool on three servers. Snapshot N of its volume "disk" has the byte N, and "other" has no snapshot.
+class SnapshotSpace : public testing::Test {
+ protected:
+  SnapshotSpace() {
+    EXPECT_OK(cluster.run_task(admin.create_volume("db", "other", kPoolBytes - kVolumeBytes)));
+    EXPECT_OK(fill_volume("disk", 0));
+  }
+
+  static ExportName get_name(int number) { return {"db", "disk", "", std::to_string(number)}; }
+
+  Status fill_volume(const std::string& name, uint8_t byte) {
+    const uint64_t size_bytes = name == "disk" ? kVolumeBytes : kPoolBytes - kVolumeBytes;
+    const Buffer data = Buffer::copy_from(std::vector(kWriteBytes, byte));
+    return cluster.run_task(run_until_failure(gateway.get_process(), size_bytes / kWriteBytes, 8, [&](size_t index) {
+      return gateway.write("db", name, index * kWriteBytes, data);
+    }));
+  }
+
+  // Takes the next snapshot, and overwrites the volume.
+  Status run_round(bool is_expendable = false) {
+    FEDPOOL_RETURN_IF_ERROR(
+        cluster.run_task(admin.create_snapshots({get_name(snapshot_count)}, is_expendable)).status());
+    return fill_volume("disk", ++snapshot_count);
+  }
+
+  Status run_rounds(int count, bool is_expendable = false) {
+    for (int round = 0; round < count; ++round) FEDPOOL_RETURN_IF_ERROR(run_round(is_expendable));
+    return absl::OkStatus();
+  }
+
+  bool is_snapshot_intact(int number) {
+    const auto snapshot = cluster.run_task(gateway.get_catalog().open_snapshot({"db", "disk"}, std::to_string(number)));
+    if (!snapshot.ok()) return false;
+    const Result<Buffer> data = cluster.run_task((*snapshot)->read(0, kVolumeBytes));
+    return data.ok() && std::ranges::count(*data, number) == kVolumeBytes;
+  }
+
+  // Returns the most by which the slots of a replica exceed its allowance.
+  uint64_t get_max_excess_bytes() {
+    uint64_t excess_bytes = 0;
+    for (SimulatedServer& server : cluster.get_servers()) {
+      for (const auto& [grant_id, grant] : server.get_instance()->get_ledger().get_grants()) {
+        const uint64_t slot_bytes = server.get_instance()->get_replica_host().get_status(grant_id)->slot_bytes;
+        excess_bytes = std::max(excess_bytes, slot_bytes - std::min(slot_bytes, grant.snapshot_bytes()));
+      }
+    }
+    return excess_bytes;
+  }
+
+  void add_large_servers() {
+    has_large_disks = true;
+    for (const char* rack : {"rack-0", "rack-1", "rack-2"}) cluster.add_server(rack);
+    cluster.advance_time(10s);
+  }
+
+  bool has_large_disks = false;
+  LoadedCluster cluster{
+      {.rack_count = 3,
+       .servers_per_rack = 1,
+       .configure_server = [this](size_t /*index*/, server::ServerOptions& /*options*/, ServerHardware& hardware) {
+         if (has_large_disks) hardware.device_bytes = kGiB;
+       }}};
+  admin::AdminClient& admin = cluster.get_admin();
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  PoolId pool_id = create_pool();
+  int snapshot_count = 0;
+
+ private:
+  PoolId create_pool() {
+    const PoolId id =
+        cluster.create_pool({.capacity_bytes = kPoolBytes, .iops = 100, .p99 = 10s, .volume_bytes = kVolumeBytes});
+    admin::TargetChange change;
+    change.set_snapshot_limit_bytes(kGiB);
+    EXPECT_OK(cluster.run_task(admin.set_pool_target("db", change)));
+    return id;
+  }
+};
+
+TEST_F(SnapshotSpace, FollowsUseAndIsReturned) {
+  ASSERT_OK(run_rounds(3));
+  cluster.advance_time(10s);
+  proto::PoolStatus status = cluster.get_pool_status(pool_id);
+  EXPECT_EQ(status.state(), proto::POOL_STATE_HEALTHY);
+  EXPECT_EQ(status.snapshot_used_bytes(), 3 * kVolumeBytes);
+  EXPECT_THAT(status.snapshot_granted_bytes(),
+              testing::AllOf(testing::Gt(3 * kVolumeBytes), testing::Le(4 * kVolumeBytes)));
+  EXPECT_EQ(status.granted_bytes(), 3 * (kPoolBytes + status.snapshot_granted_bytes()));
+
+  const uint64_t granted_bytes = status.snapshot_granted_bytes();
+  for (SimulatedServer& server : cluster.get_servers()) reboot_server(server);
+  const auto has_other_allowance = [&] {
+    status = cluster.get_pool_status(pool_id);
+    return !status.manager().empty() && status.snapshot_granted_bytes() != granted_bytes;
+  };
+  EXPECT_FALSE(cluster.wait_until(has_other_allowance, 30s));
+  EXPECT_EQ(status.snapshot_used_bytes(), 3 * kVolumeBytes);
+
+  ASSERT_OK(cluster.run_task(admin.delete_volume("db", "disk", /*is_forced=*/true)));
+  EXPECT_TRUE(
+      cluster.wait_until([&] { return cluster.get_pool_status(pool_id).granted_bytes() == 3 * kPoolBytes; }, 5s));
+}
+
+TEST_F(SnapshotSpace, RunsOutOnlyForWritesToVolumesWithSnapshots) {
+  EXPECT_THAT(run_rounds(12), has_error(StatusCode::kResourceExhausted, "snapshots of shard"));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "get no more snapshot space", 1s));
+  EXPECT_LE(get_max_excess_bytes(), 8 * kWriteBytes + kMiB);
+  EXPECT_THAT(run_round(), has_error(StatusCode::kResourceExhausted, "no snapshot was taken"));
+  EXPECT_OK(fill_volume("other", 1));
+  EXPECT_OK(fill_volume("other", 2));
+  EXPECT_OK(cluster.run_task(gateway.read("db", "disk", 0, kVolumeBytes)));
+  for (int number = 0; number < snapshot_count; ++number) EXPECT_TRUE(is_snapshot_intact(number)) << number;
+
+  for (const int number : {1, 2}) ASSERT_OK(cluster.run_task(admin.delete_snapshot(get_name(number))));
+  EXPECT_OK(fill_volume("disk", snapshot_count));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 2min));
+  for (const int number : {0, 3, snapshot_count - 1}) EXPECT_TRUE(is_snapshot_intact(number)) << number;
+}
+
+TEST_F(SnapshotSpace, IsFreedByTheOldestExpendableSnapshots) {
+  ASSERT_OK(run_rounds(12, /*is_expendable=*/true));
+  cluster.advance_time(10s);
+  const auto snapshots = cluster.run_task(admin.list_snapshots("db")).value();
+  const auto is_expired = [](const admin::SnapshotInfo& info) {
+    return info.record.state() == proto::VolumeSnapshot::EXPIRED;
+  };
+  EXPECT_TRUE(std::ranges::is_partitioned(snapshots, is_expired));
+  const auto expired_count = static_cast<int>(std::ranges::count_if(snapshots, is_expired));
+  EXPECT_THAT(expired_count, testing::AllOf(testing::Ge(5), testing::Le(8)));
+  for (int number = 0; number < snapshot_count; ++number)
+    EXPECT_EQ(is_snapshot_intact(number), number >= expired_count) << number;
+}
+
+TEST_F(SnapshotSpace, IsNotFreedByAHeldSnapshot) {
+  ASSERT_OK(run_rounds(2, /*is_expendable=*/true));
+  ASSERT_OK(cluster.run_task(admin.set_snapshot_hold(get_name(0), true)));
+  EXPECT_THAT(run_rounds(12), has_error(StatusCode::kResourceExhausted, "snapshots of shard"));
+  EXPECT_TRUE(is_snapshot_intact(0));
+  EXPECT_TRUE(is_snapshot_intact(1));
+  ASSERT_OK(cluster.run_task(admin.set_snapshot_hold(get_name(0), false)));
+  EXPECT_OK(fill_volume("disk", snapshot_count));
+  EXPECT_FALSE(is_snapshot_intact(0));
+  EXPECT_TRUE(is_snapshot_intact(2));
+}
+
+TEST_F(SnapshotSpace, MovesReplicasThatCannotGrow) {
+  ASSERT_OK(run_round(/*is_expendable=*/true));
+  add_large_servers();
+  ASSERT_OK(run_rounds(11));
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 2min));
+  EXPECT_EQ(get_max_excess_bytes(), 0);
+  for (int number = 0; number < snapshot_count; ++number) EXPECT_TRUE(is_snapshot_intact(number)) << number;
+}
+
+TEST_F(SnapshotSpace, IsPartOfARepair) {
+  ASSERT_OK(run_round());
+  add_large_servers();
+  cluster.retire_server(cluster.get_plain_member(pool_id));
+  ASSERT_OK(run_rounds(3));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 5min));
+  cluster.advance_time(10s);
+  const proto::PoolStatus status = cluster.get_pool_status(pool_id);
+  EXPECT_GT(status.snapshot_granted_bytes(), 4 * kVolumeBytes);
+  EXPECT_EQ(status.granted_bytes(), 3 * (kPoolBytes + status.snapshot_granted_bytes()));
+  for (int number = 0; number < snapshot_count; ++number) EXPECT_TRUE(is_snapshot_intact(number)) << number;
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -100,14 +100,15 @@ Json make_json(const DrainStatus& status) {
 }
 
 Json make_json(const proto::PoolTarget& target) {
-  return add_limits({{"capacity_bytes", target.capacity_bytes()},
-                     {"iops", target.iops()},
-                     {"p99_ms", make_milliseconds(target.p99_us())},
-                     {"copies", target.copies()},
-                     {"write_percent", target.write_percent()},
-                     {"request_bytes", shaper::get_request_bytes(target.request_bytes())},
-                     {"snapshot_limit_bytes", pool::get_snapshot_limit(target)}},
-                    target.max_iops(), target.max_bandwidth());
+  Json document = add_limits({{"capacity_bytes", target.capacity_bytes()},
+                              {"iops", target.iops()},
+                              {"p99_ms", make_milliseconds(target.p99_us())},
+                              {"copies", target.copies()},
+                              {"write_percent", target.write_percent()},
+                              {"request_bytes", shaper::get_request_bytes(target.request_bytes())}},
+                             target.max_iops(), target.max_bandwidth());
+  if (target.snapshot_limit_bytes() != 0) document["snapshot_limit_bytes"] = target.snapshot_limit_bytes();
+  return document;
 }
 
 Json make_json(const proto::MoveStatus& move) {
@@ -144,7 +145,8 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
                    {"snapshots",
                     {{"count", pool.snapshot_count()},
                      {"used_bytes", has_used_bytes(pool) ? Json(pool.snapshot_used_bytes()) : Json()},
-                     {"granted_bytes", pool.snapshot_granted_bytes()}}},
+                     {"granted_bytes", pool.snapshot_granted_bytes()},
+                     {"limit_bytes", pool::get_snapshot_limit(pool.target())}}},
                    {"volumes", make_array(pool.volumes(), make_volume)},
                    {"shard_count", pool.shard_count()},
                    {"min_copy_count", pool.min_copy_count()},

@@ -20,7 +20,7 @@ tests:
       - {series: 'fedpool_pool_target_iops{pool="slow"}', values: 1000x10}
       - {series: 'fedpool_pool_snapshot_used_bytes{pool="slow"}', values: 79x10}
       - {series: 'fedpool_pool_snapshot_limit_bytes{pool="slow"}', values: 100x10}
-      - {series: 'fedpool_pool_snapshot_used_bytes{pool="single"}', values: 80x10}
+      - {series: 'fedpool_pool_snapshot_used_bytes{pool="single"}', values: 79x3 80x6}
       - {series: 'fedpool_pool_snapshot_limit_bytes{pool="single"}', values: 100x10}
     promql_expr_test:
       - expr: count by (alertname, pool) (ALERTS)

@@ -144,7 +144,6 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
         "copies": 3,
         "write_percent": 50,
         "request_bytes": 16384,
-        "snapshot_limit_bytes": TARGET["capacity_bytes"],
     }
     assert api.send_request("GET", "pools/db")["target"] == cluster.cli.get_pool("db")["target"]
     assert api.send_request("GET", "pools/db/events")[0]["kind"] == "pool_created"

@@ -68,6 +68,7 @@ def test_metrics_are_well_formed_and_documented(cluster: LocalCluster) -> None:
     handle.connect_uri(cluster.create_volume("db"))
     handle.pread(4096, 0)
     handle.shutdown()
+    cluster.cli.run("snapshot", "create", "db/disk@first")
     wait_until(lambda: cluster.fetch_text("/metrics/gateway"), "the first report")
     metrics = "".join(cluster.fetch_text(path) for path in ("/metrics", "/metrics/servers", "/metrics/gateway"))
     subprocess.run([PROMETHEUS_DIRECTORY / "promtool", "check", "metrics"], input=metrics, text=True, check=True)

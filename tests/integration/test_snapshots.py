@@ -230,7 +230,7 @@ def test_limit_expires_only_expendable_snapshots_and_then_refuses(cluster: Local
 
     for name in ("second", "expendable", "first"):
         cluster.cli.run("snapshot", "delete", f"db/disk@{name}")
-    expected = {"count": 0, "used_bytes": 0, "granted_bytes": 0}
+    expected = {"count": 0, "used_bytes": 0, "granted_bytes": 0, "limit_bytes": 20 * MIB}
     wait_until(lambda: cluster.cli.get_pool("db")["snapshots"] == expected, "the release of the space")
 
 

@@ -563,7 +563,7 @@ components:
         snapshot_limit_bytes:
           type: integer
           format: int64
-          description: "At this use, expendable snapshots expire, or new ones are refused. Follows the capacity until it is set."
+          description: "At this use, expendable snapshots expire, or new ones are refused. Absent until it is set; the capacity is then the limit."
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
     MaxIops: {type: integer, description: "Limit of the requests per second, of any size, over all gateways. 0 is no limit, which a response omits."}
@@ -783,11 +783,12 @@ components:
         snapshots:
           type: object
           nullable: true
-          required: [count, used_bytes, granted_bytes]
+          required: [count, used_bytes, granted_bytes, limit_bytes]
           properties:
             count: {type: integer}
             used_bytes: {type: integer, format: int64, nullable: true, description: "Data that only snapshots have, counted once."}
             granted_bytes: {type: integer, format: int64, description: "Granted beyond the capacity, counted once."}
+            limit_bytes: {type: integer, format: int64}
         volumes: {type: array, nullable: true, items: {$ref: "#/components/schemas/Volume"}}
         shard_count: {type: integer, nullable: true}
         min_copy_count: {type: integer, nullable: true, description: "Fewest complete, reachable copies of any shard."}

@@ -114,6 +114,7 @@ void ControlPlaneMonitor::check_server(SimulatedServer& server) {
   ServerView& view = view_by_process_[server.get_process().get_index()];
   if (view.incarnation != instance.get_incarnation()) {
     view = {.incarnation = instance.get_incarnation(), .first_bid = instance.get_ledger().get_bid()};
+    view.first_bid.clear_standby_bytes();  // That space is only occupied for a while, and may be granted later.
     server_by_id_[instance.get_ref().server_id()] = &server;
   }
   check_ledger(server, view.first_bid);

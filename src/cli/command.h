@@ -32,6 +32,7 @@ enum class ValueType {
   kPercent,
   kSize,
   kByteRate,
+  kLinkRate,
   kDuration,
   kWriteCost,  // See market::parse_write_cost().
 };

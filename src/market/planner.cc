@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "market/bid.h"
 #include "market/eviction_search.h"
+#include "market/link_share.h"
 #include "market/pricing.h"
 #include "market/reclaim_plan.h"
 #include "market/shortfall.h"
@@ -173,8 +174,10 @@ class Planner {
   void assign_grant(Bidder& bidder, proto::Grant grant) {
     grant.set_grant_id(to_number(random_.draw_id<GrantId>()));
     if (!grant.is_standby()) bidder.planned_bytes += get_backfill_bytes(grant);
-    if (!grant.is_standby() && request_.purpose == Purpose::kGrowth && !meets_window_tail(bidder.bid, grant))
-      ++plan_.placement.late_replica_count;
+    if (!grant.is_standby() && request_.purpose == Purpose::kGrowth) {
+      plan_.placement.late_replica_count += !meets_window_tail(bidder.bid, grant);
+      plan_.placement.link_excess_count += !fits_link(bidder.bid, grant);
+    }
     add_grant(bidder.bid, grant);
     take_metadata_space(bidder.bid, compute_metadata_bytes(grant, find_held_metadata(bidder, grant)));
     bidder.is_member = bidder.rack->has_member = true;

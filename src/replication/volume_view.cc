@@ -44,6 +44,15 @@ Task<Result<ExtentList>> read_visible_extents(VolumeView view, BlockRange blocks
   co_return extents;
 }
 
+// As read_visible_extents(), in one lookup. Each write to a volume with snapshots asks for this.
+Task<Result<ExtentList>> read_short_range(VolumeView view, BlockRange blocks, VersionRange versions) {
+  Result<ExtentList> extents = co_await view.store.read_prior_extents(view.object_id, blocks, view.make_filter());
+  if (!extents.ok()) co_return extents;
+  const auto is_excluded = [&](const Extent& extent) { return !versions.contains(extent.version); };
+  extents->erase(std::remove_if(extents->begin(), extents->end(), is_excluded), extents->end());
+  co_return extents;
+}
+
 Task<Result<uint64_t>> read_visible_digest(VolumeView view, BlockRange blocks) {
   Result<uint64_t> digest = co_await view.store.read_digest(view.object_id, blocks);
   if (digest.ok() && (view.first_skipped != kMaxVersion || view.has_skipped_write(blocks))) {
@@ -88,6 +97,8 @@ store::WriteFilter VolumeView::make_filter() const {
 }
 
 Task<Result<ExtentList>> VolumeView::read_extents(BlockRange blocks, VersionRange versions) const {
+  if (first_skipped != kMaxVersion && blocks.size() <= store::kMaxTransferBlocks)
+    return read_short_range(*this, blocks, versions);
   return may_skip_writes(*this) ? read_visible_extents(*this, blocks, versions)
                                 : store.read_extents(object_id, blocks, versions, kMaxListedExtents);
 }

@@ -11,6 +11,7 @@
 #include "replication/scrub.h"
 #include "replication/space_reclaim.h"
 #include "replication/standby_hand_off.h"
+#include "replication/stored_bytes.h"
 #include "replication/sync_requests.h"
 
 namespace fedpool::replication {
@@ -62,6 +63,10 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     serve_method<proto::ListExtentsRequest>(serve_list_extents);
     serve_method<proto::ConfirmExtentsRequest>(serve_confirm_extents);
     serve_method<proto::FetchBlocksRequest>(serve_fetch_blocks);
+    registrations_.push_back(
+        context_.endpoint.serve<proto::GetStoredBytesRequest>([this](proto::GetStoredBytesRequest request) {
+          return serve_stored_bytes(std::bind_front(&ReplicaService::find_member, this), std::move(request));
+        }));
     tasks_.spawn(check_standbys());
   }
 
@@ -180,7 +185,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
 
   void handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) override {
     std::optional<Request> request = parse_request(header, std::move(payload));
-    if (!request || request->header.type == FrameType::kReleaseRequest) {
+    if (!request || is_sent_to_owner(request->header.type)) {
       return log_debug("discarded a malformed data frame with header_bytes={}", header.size());
     }
     if ((request->header.flags & RequestHeader::kPolled) != 0) context_.runtime.record_polled_request();

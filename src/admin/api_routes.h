@@ -20,8 +20,8 @@ struct ApiCall {
   std::vector<std::string> names;
   // The fields of the body. Those that end in "_ms" are converted to microseconds.
   std::map<std::string, uint64_t> fields;
-  pool::LabelList labels;  // The field "labels".
-  std::string pool_name;   // Of the query; empty if it has none.
+  pool::LabelList labels;                 // The field "labels".
+  std::string pool_name;                  // Of the query; empty if it has none.
   std::vector<std::string> volume_names;  // Of the query.
   bool is_expendable = false;
   bool is_dry_run = false;

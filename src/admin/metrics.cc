@@ -6,8 +6,8 @@
 #include "admin/fleet_summary.h"
 #include "admin/json_views.h"
 #include "base/server_ref.h"
-#include "pool/state/late_requests.h"
 #include "pool/snapshots/snapshot_space.h"
+#include "pool/state/late_requests.h"
 #include "pool/state/slo_history.h"
 
 namespace fedpool::admin {

@@ -137,7 +137,8 @@ CommandGroup make_volume_commands() {
        make_volume_detach_command(export_name),
        {.name = "delete",
         .summary = "Delete a volume with its data and snapshots",
-        .details = "This cannot be undone. Refused while a snapshot is held, or a gateway reports the volume as attached; a client that is "
+        .details = "This cannot be undone. Refused while a snapshot is held, or a gateway reports the volume as "
+                   "attached; a client that is "
                    "disconnected does not count.",
         .parameters = {export_name, {.name = "--force", .help = "Delete even if it is attached"}},
         .run = run_in_session<delete_volume>}}};

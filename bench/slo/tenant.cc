@@ -79,6 +79,7 @@ Task<> Tenant::rotate_snapshots(admin::AdminClient& admin, Duration advance, Dur
     if (is_stopped_) co_return;
     const auto snapshots = co_await admin.create_snapshots({make_name(index)}, /*is_expendable=*/false);
     ++(snapshots.ok() ? results_.snapshot_count : results_.failed_snapshot_count);
+    if (!snapshots.ok()) fmt::print(stderr, "no snapshot of {}: {}\n", pool_name_, get_message(snapshots.status()));
     if (index >= 2) (co_await admin.delete_snapshot(make_name(index - 2))).IgnoreError();
   }
 }

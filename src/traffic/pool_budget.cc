@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kBurstTime = 1s;
 // The grants serve a larger burst only at the promised rate, so its requests do not count against the p99.
 constexpr Duration kTimelyBurstTime = 100ms;
+// A small part of the budget has a burst of at least this many requests, which absorbs random arrivals.
+constexpr double kExtraBurstCount = 4;
 // The window of requests above the budget is halved when one of them is older than kMaxAboveBudgetAge, which shows that
 // a device has no idle time. A long queue there would hold block locks until the pool's other requests time out.
 constexpr double kMinWindowUnits = 4;
@@ -34,14 +36,14 @@ double PoolBudget::compute_cost(double io_units, bool is_write, uint64_t request
   return io_units * target_.copies() * shaper::get_write_cost(write_surcharge_, std::max(kBlockBytes, request_bytes));
 }
 
-std::optional<PoolBudget::Ticket> PoolBudget::try_admit_request(double io_units, bool is_write,
-                                                                uint64_t request_bytes) {
+std::optional<VolumeBudget::Ticket> VolumeBudget::try_admit_request(double io_units, bool is_write,
+                                                                    uint64_t request_bytes) {
   if (!waiting_reads_.empty() || !waiting_writes_.empty()) return std::nullopt;
-  return try_admit(compute_cost(io_units, is_write, request_bytes));
+  return try_admit(pool_.compute_cost(io_units, is_write, request_bytes));
 }
 
-Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_write, uint64_t request_bytes) {
-  const double cost = compute_cost(io_units, is_write, request_bytes);
+Task<VolumeBudget::Ticket> VolumeBudget::admit_request(double io_units, bool is_write, uint64_t request_bytes) {
+  const double cost = pool_.compute_cost(io_units, is_write, request_bytes);
   IntrusiveList<WaitingRequest>& queue = is_write ? waiting_writes_ : waiting_reads_;
   const IntrusiveList<WaitingRequest>& other_queue = is_write ? waiting_reads_ : waiting_writes_;
   WaitingRequest request(*this, queue);
@@ -54,29 +56,82 @@ Task<PoolBudget::Ticket> PoolBudget::admit_request(double io_units, bool is_writ
       write_lead_units_ = other_queue.empty() ? 0 : write_lead_units_ + (is_write ? cost : -cost);
       co_return *std::move(ticket);
     }
-    co_await above_budget_finished_.wait_until(balance_->refill_time.load() - kBurstTime + 1us);
+    co_await capacity_freed_.wait_until(get_refill_time() - kBurstTime + 1us);
   }
 }
 
-void PoolBudget::refund_ticket(Ticket ticket) {
-  const Duration cost_time = from_seconds(ticket.spent_units / units_per_second_);
-  TimePoint refill_time = balance_->refill_time.load();
-  while (!balance_->refill_time.compare_exchange_weak(refill_time, refill_time - cost_time)) {
+void VolumeBudget::refund_ticket(Ticket ticket) {
+  admitted_units_ -= ticket.cost;
+  refill_time_ -= ticket.volume_time;
+  std::atomic<TimePoint>& pool_refill_time = pool_.get_balance().refill_time;
+  TimePoint refill_time = pool_refill_time.load();
+  while (!pool_refill_time.compare_exchange_weak(refill_time, refill_time - ticket.pool_time)) {
   }
-  above_budget_finished_.notify_all();
+  capacity_freed_.notify_all();
 }
 
-bool PoolBudget::try_spend_tokens(double cost, TimePoint now) {
-  const Duration cost_time = from_seconds(cost / units_per_second_);
-  TimePoint refill_time = balance_->refill_time.load();
-  if (refill_time > now + kTimelyBurstTime) exceeded_time_ = now;
-  while (refill_time < now + kBurstTime) {
-    if (balance_->refill_time.compare_exchange_weak(refill_time, std::max(refill_time, now) + cost_time)) return true;
-  }
-  return false;
+void VolumeBudget::record_outcome(bool is_late) {
+  ++within_budget_count_;
+  late_count_ += is_late;
 }
 
-bool PoolBudget::try_enter_window(double cost, TimePoint now) {
+void VolumeBudget::take_demand(proto::VolumeDemand& demand) {
+  set_active(admitted_units_ > 0);
+  demand.set_budget_units(std::max(0.0, std::exchange(admitted_units_, 0)));
+  demand.set_within_budget_count(std::exchange(within_budget_count_, 0));
+  demand.set_late_count(std::exchange(late_count_, 0));
+}
+
+void VolumeBudget::set_share(double units_per_second) {
+  const double previous_rate = get_volume_rate();
+  if (std::exchange(share_, units_per_second) == share_) return;
+  // A higher rate also repays the present debt sooner.
+  const TimePoint now = scheduler_.get_time();
+  if (refill_time_ > now)
+    refill_time_ =
+        now + from_seconds(to_seconds(refill_time_ - now) * std::min(1.0, previous_rate / get_volume_rate()));
+  capacity_freed_.notify_all();
+}
+
+void VolumeBudget::set_active(bool is_active) {
+  if (std::exchange(is_active_, is_active) != is_active) pool_.get_balance().active_volume_count += is_active ? 1 : -1;
+}
+
+double VolumeBudget::get_volume_rate() const {
+  if (share_ > 0) return share_;
+  return pool_.get_units_per_second() / std::max<size_t>(1, pool_.get_balance().active_volume_count);
+}
+
+TimePoint VolumeBudget::get_volume_refill_time() const {
+  const double rate = get_volume_rate();
+  const double extra_seconds = kExtraBurstCount * pool_.compute_cost(1, /*is_write=*/true, kIoUnitBytes) *
+                               (1 / rate - 1 / pool_.get_units_per_second());
+  return refill_time_ - from_seconds(std::max(0.0, extra_seconds));
+}
+
+TimePoint VolumeBudget::get_refill_time() const {
+  const TimePoint refill_time = get_volume_refill_time();
+  return share_ > 0 ? refill_time : std::min(refill_time, pool_.get_balance().refill_time.load());
+}
+
+// A bucket is charged even if the other one has admitted the request, up to a bounded debt.
+VolumeBudget::Ticket VolumeBudget::spend_tokens(double cost, TimePoint now) {
+  Ticket ticket{.cost = cost};
+  if (get_volume_refill_time() < now + 2 * kBurstTime) {
+    ticket.volume_time = from_seconds(cost / get_volume_rate());
+    refill_time_ = std::max(refill_time_, now) + ticket.volume_time;
+  }
+  const Duration pool_time = from_seconds(cost / pool_.get_units_per_second());
+  std::atomic<TimePoint>& pool_refill_time = pool_.get_balance().refill_time;
+  for (TimePoint refill_time = pool_refill_time.load(); refill_time < now + 2 * kBurstTime;) {
+    if (!pool_refill_time.compare_exchange_weak(refill_time, std::max(refill_time, now) + pool_time)) continue;
+    ticket.pool_time = pool_time;
+    break;
+  }
+  return ticket;
+}
+
+bool VolumeBudget::try_enter_window(double cost, TimePoint now) {
   if (!above_budget_requests_.empty() && now - above_budget_requests_.front().start_time > kMaxAboveBudgetAge) {
     if (now >= next_reduction_time_) {
       window_units_ = std::max(kMinWindowUnits, std::min<double>(window_units_, above_budget_units_) / 2);
@@ -91,22 +146,27 @@ bool PoolBudget::try_enter_window(double cost, TimePoint now) {
   return true;
 }
 
-std::optional<PoolBudget::Ticket> PoolBudget::try_admit(double cost) {
+std::optional<VolumeBudget::Ticket> VolumeBudget::try_admit(double cost) {
   const TimePoint now = scheduler_.get_time();
-  if (try_spend_tokens(cost, now)) return Ticket{.spent_units = cost};
-  if (!try_enter_window(cost, now)) return std::nullopt;
+  set_active(true);
+  const TimePoint refill_time = get_refill_time();
+  if (refill_time > now + kTimelyBurstTime) exceeded_time_ = now;
+  const bool is_within_budget = refill_time < now + kBurstTime;
+  if (!is_within_budget && !try_enter_window(cost, now)) return std::nullopt;
+  admitted_units_ += cost;
+  if (is_within_budget) return spend_tokens(cost, now);
   auto request = std::make_unique<AboveBudgetRequest>(ListHook(), now);
   above_budget_requests_.push_back(*request);
-  return Ticket{true, ScopedIncrement(above_budget_units_, &above_budget_finished_, std::ceil(cost)),
-                std::move(request)};
+  return Ticket{true, ScopedIncrement(above_budget_units_, &capacity_freed_, std::ceil(cost)), std::move(request),
+                cost};
 }
 
-PoolBudget::WaitingRequest::WaitingRequest(PoolBudget& budget, IntrusiveList<WaitingRequest>& queue)
+VolumeBudget::WaitingRequest::WaitingRequest(VolumeBudget& budget, IntrusiveList<WaitingRequest>& queue)
     : budget(budget), queue(queue), became_first(budget.scheduler_) {
   queue.push_back(*this);
 }
 
-PoolBudget::WaitingRequest::~WaitingRequest() {
+VolumeBudget::WaitingRequest::~WaitingRequest() {
   unlink();
   budget.queue_advanced_.notify_all();
   if (!queue.empty()) queue.front().became_first.notify_all();

@@ -2,25 +2,54 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 
 #include "base/ids.h"
 #include "base/shared_registry.h"
 #include "base/task.h"
 #include "base/types.pb.h"
+#include "pool/rate_shares.pb.h"
 #include "runtime/scoped_increment.h"
 
 namespace fedpool::traffic {
 
-// The tokens of one pool, which all threads of a gateway share.
+// The part of a pool's budget that all threads of a gateway share.
 struct BudgetBalance {
-  std::atomic<TimePoint> refill_time = TimePoint::min();  // When the bucket is full again.
+  std::atomic<TimePoint> refill_time{};         // When the token bucket is full again.
+  std::atomic<size_t> active_volume_count = 0;  // With recent requests. A volume counts once for each thread.
 };
 
 using BudgetRegistry = SharedRegistry<PoolId, BudgetBalance>;
 
-// A pool's token bucket in a gateway, in device units. Requests beyond it may still use idle devices, but only a
-// bounded amount at a time, so that the tokens of the following moments go to the oldest requests.
+// A pool's promised rate, and what its requests cost, in device units.
 class PoolBudget {
+ public:
+  explicit PoolBudget(std::shared_ptr<BudgetBalance> balance) : balance_(std::move(balance)) {}
+
+  void set_target(const proto::PoolTarget& target);
+  // Of the pool's servers; see shaper/write_cost.h.
+  void set_write_surcharge(double write_surcharge);
+  // A write costs `io_units` for each copy, times the write cost of `request_bytes`.
+  [[nodiscard]] double compute_cost(double io_units, bool is_write, uint64_t request_bytes) const;
+  [[nodiscard]] double get_units_per_second() const { return units_per_second_; }
+  [[nodiscard]] BudgetBalance& get_balance() const { return *balance_; }
+
+ private:
+  double units_per_second_ = 0;
+  proto::PoolTarget target_;
+  double write_surcharge_ = 0;
+  std::shared_ptr<BudgetBalance> balance_;
+};
+
+// Decides which requests of one volume are within the budget of its pool.
+//
+// The volume has a token bucket of its own, which no other volume can empty. Its rate is the manager's share while the
+// pool as a whole is above its budget. Otherwise it is an equal part among this gateway's active volumes, and the
+// volume may also use the gateway's bucket, which has the pool's whole rate.
+//
+// Requests beyond the budget may still use idle devices, but only a bounded amount at a time, so that the tokens of the
+// following moments go to the oldest requests.
+class VolumeBudget {
  public:
   struct AboveBudgetRequest : ListHook {
     TimePoint start_time;
@@ -31,49 +60,66 @@ class PoolBudget {
     bool is_above_budget = false;
     ScopedIncrement above_budget_units;
     std::unique_ptr<AboveBudgetRequest> request;
-    double spent_units = 0;  // Of the token bucket.
+    double cost = 0;
+    // What the request has added to the refill times of the two buckets.
+    Duration volume_time{};
+    Duration pool_time{};
   };
 
-  explicit PoolBudget(Scheduler& scheduler, std::shared_ptr<BudgetBalance> balance = std::make_shared<BudgetBalance>())
-      : scheduler_(scheduler), balance_(std::move(balance)), above_budget_finished_(scheduler) {}
+  VolumeBudget(Scheduler& scheduler, const PoolBudget& pool, VolumeId volume_id)
+      : scheduler_(scheduler), pool_(pool), volume_id_(volume_id) {}
+  ~VolumeBudget() { set_active(false); }
 
-  void set_target(const proto::PoolTarget& target);
-  // Of the pool's servers; see shaper/write_cost.h.
-  void set_write_surcharge(double write_surcharge);
-  // Admits reads in FIFO order, and writes too. While both wait, they get equal units. A write costs `io_units` for
-  // each copy, times the write cost of `request_bytes`.
+  [[nodiscard]] VolumeId get_volume_id() const { return volume_id_; }
+  // Admits reads in FIFO order, and writes too. While both wait, they get equal units.
   Task<Ticket> admit_request(double io_units, bool is_write, uint64_t request_bytes = kIoUnitBytes);
   // As admit_request(), but returns nullopt instead of waiting.
   std::optional<Ticket> try_admit_request(double io_units, bool is_write, uint64_t request_bytes);
   // Returns the tokens of a request that was not sent.
   void refund_ticket(Ticket ticket);
-  // Whether the tenant has been above its promised rate at any time since `time`. The latency target does not apply
-  // then.
+  // Whether the volume has been above its part of the promised rate at any time since `time`. The latency target does
+  // not apply then.
   [[nodiscard]] bool was_exceeded_since(TimePoint time) const {
     return above_budget_units_ > 0 || exceeded_time_ >= time;
   }
+  // For each request that a report counts as within the budget.
+  void record_outcome(bool is_late);
+
+  // Moves the counts since the previous call to `demand`.
+  void take_demand(proto::VolumeDemand& demand);
+  // As VolumeShare.budget_units_per_second.
+  void set_share(double units_per_second);
 
  private:
   struct WaitingRequest : ListHook {
-    WaitingRequest(PoolBudget& budget, IntrusiveList<WaitingRequest>& queue);
+    WaitingRequest(VolumeBudget& budget, IntrusiveList<WaitingRequest>& queue);
     ~WaitingRequest();
 
-    PoolBudget& budget;
+    VolumeBudget& budget;
     IntrusiveList<WaitingRequest>& queue;
     Condition became_first;
   };
 
-  [[nodiscard]] double compute_cost(double io_units, bool is_write, uint64_t request_bytes) const;
-  bool try_spend_tokens(double cost, TimePoint now);
+  void set_active(bool is_active);
+  [[nodiscard]] double get_volume_rate() const;
+  [[nodiscard]] TimePoint get_volume_refill_time() const;
+  // Returns when the fuller of the buckets that the volume may use is full.
+  [[nodiscard]] TimePoint get_refill_time() const;
+  Ticket spend_tokens(double cost, TimePoint now);
   bool try_enter_window(double cost, TimePoint now);
   std::optional<Ticket> try_admit(double cost);
 
   Scheduler& scheduler_;
-  double units_per_second_ = 0;
-  proto::PoolTarget target_;
-  double write_surcharge_ = 0;
-  std::shared_ptr<BudgetBalance> balance_;
+  const PoolBudget& pool_;
+  VolumeId volume_id_;
+  double share_ = 0;
+  bool is_active_ = false;
+  TimePoint refill_time_{};
   TimePoint exceeded_time_ = TimePoint::min();
+  // Since the previous report.
+  double admitted_units_ = 0;
+  uint32_t within_budget_count_ = 0;
+  uint32_t late_count_ = 0;
   size_t above_budget_units_ = 0;
   double window_units_ = 64;  // Limits above_budget_units_.
   TimePoint next_reduction_time_ = TimePoint::min();
@@ -83,29 +129,7 @@ class PoolBudget {
   IntrusiveList<WaitingRequest> waiting_writes_;
   double write_lead_units_ = 0;  // Admitted to writes beyond reads, while both wait.
   Condition queue_advanced_{scheduler_};
-  Condition above_budget_finished_;
-};
-
-// One volume's access to the budget of its pool.
-class VolumeBudget {
- public:
-  using Ticket = PoolBudget::Ticket;
-
-  VolumeBudget(PoolBudget& pool, VolumeId volume_id) : pool_(pool), volume_id_(volume_id) {}
-
-  [[nodiscard]] VolumeId get_volume_id() const { return volume_id_; }
-  Task<Ticket> admit_request(double io_units, bool is_write, uint64_t request_bytes) {
-    return pool_.admit_request(io_units, is_write, request_bytes);
-  }
-  std::optional<Ticket> try_admit_request(double io_units, bool is_write, uint64_t request_bytes) {
-    return pool_.try_admit_request(io_units, is_write, request_bytes);
-  }
-  void refund_ticket(Ticket ticket) { pool_.refund_ticket(std::move(ticket)); }
-  [[nodiscard]] bool was_exceeded_since(TimePoint time) const { return pool_.was_exceeded_since(time); }
-
- private:
-  PoolBudget& pool_;
-  VolumeId volume_id_;
+  Condition capacity_freed_{scheduler_};
 };
 
 }  // namespace fedpool::traffic

@@ -63,6 +63,7 @@ void RequestTracker::record_request(PendingRequest& request, const Status& statu
   stages_.add_request(request.is_write(), latency, request.path.times);
   reporter_.record_request({request.is_write(), request.io_units, latency, request.is_within_budget(),
                             !status.ok() && !absl::IsNotFound(status)});
+  if (request.is_within_budget()) request.budget.record_outcome(latency > target_p99_ * request.io_units);
   if (status.ok() || now < next_error_log_time_) return;
   next_error_log_time_ = now + kErrorLogInterval;
   log_warning("a {} in pool {} failed: {}", request.is_write() ? "write" : "read", pool_name_, get_message(status));
@@ -70,6 +71,7 @@ void RequestTracker::record_request(PendingRequest& request, const Status& statu
 
 void RequestTracker::record_if_overdue(const PendingRequest& request) {
   if (request.get_latency() > target_p99_ * request.io_units && request.is_within_budget()) {
+    request.budget.record_outcome(/*is_late=*/true);
     reporter_.record_overdue_request();
   }
 }

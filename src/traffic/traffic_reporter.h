@@ -33,6 +33,8 @@ class TrafficReporter {
   // Ends an idle period, because a request is pending.
   void resume_reports();
   void record_shard_units(uint32_t shard_index, double io_units) { meter_.record_shard_units(shard_index, io_units); }
+  // Ends the present interval now.
+  void request_prompt_report();
   void record_blocking_member(GrantId grant_id);
   void add_connection(VolumeId volume_id);
   void remove_connection(VolumeId volume_id);
@@ -55,7 +57,6 @@ class TrafficReporter {
   proto::ReportTrafficRequest take_report(Duration interval, Duration stall);
   Task<> deliver_report(proto::ReportTrafficRequest report);
   void add_undelivered_reports(std::deque<UndeliveredReport> reports);
-  void request_prompt_report();
 
   Runtime& runtime_;
   const rpc::RoundTripEstimator& round_trip_;

@@ -13,6 +13,7 @@
 #include "pool/manager/member_session.h"
 #include "pool/manager/outage_effect.h"
 #include "pool/manager/pool_status.h"
+#include "pool/manager/share_allocator.h"
 #include "pool/manager/slo_recorder.h"
 #include "pool/manager/target_progress.h"
 #include "pool/manager/traffic_monitor.h"
@@ -121,6 +122,10 @@ class Manager {
   [[nodiscard]] proto::PoolCommand make_latency_command() const;
   Task<> record_latency_state();
   [[nodiscard]] bool has_inherited_latency_miss() const;
+  // `age` is the time since the end of the report's interval. Only a current report counts in the status.
+  void count_report(const proto::ReportTrafficRequest& report, Duration age, uint32_t causes, bool is_current);
+  // Waits until the other gateways have reported how much of the budget they used in the same interval.
+  Task<> count_report_later(proto::ReportTrafficRequest report, uint32_t causes);
   Task<> shift_grants();
   Task<> record_attachments();
   void update_silent_majority();
@@ -138,6 +143,7 @@ class Manager {
 
   ManagerContext context_;
   TrafficMonitor traffic_;
+  ShareAllocator shares_{context_.state};
   GatewayTable gateways_{context_.get_time(), context_.state.get_snapshot().gateway_sessions()};
   Condition attachments_changed_{context_.server.runtime};
   TimePoint attachments_known_time_;  // By then, every gateway with an attachment has reported to this manager.

@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kBlockingReportLifetime = 3s;
 constexpr Duration kLatencyCheckInterval = 3s;
 constexpr Duration kMissEndTolerance = 500ms;
-// A window is recorded once its last report has arrived.
-constexpr Duration kSloReportDelay = 1500ms;
+// A window is recorded once its last report has arrived and is counted.
+constexpr Duration kSloReportDelay = 1500ms + RateExcess::kReportLag;
 constexpr uint64_t kMaxReportAgeUs = 24h / 1us;
 
 constexpr Duration kAttachmentCheckInterval = 1s;
@@ -228,10 +228,13 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
   const TimePoint now = context_.get_time();
   if (gateways_.update_attachments(now, session, link)) attachments_changed_.notify_all();
   for (const proto::ReportTrafficRequest* added : gateways_.add_report(report)) {
-    const Duration age = std::chrono::microseconds(std::min(added->age_us(), kMaxReportAgeUs));
-    slo_.add_report(*added, context_.server.runtime.get_wall_time().time_since_epoch() - age,
-                    find_miss_causes(context_, *added));
-    if (added == &report) traffic_.add_report(now, report, context_.state.get_shards().size());
+    const uint32_t causes = find_miss_causes(context_, *added);
+    if (added == &report && report.late_count() > 0 && !shares_.is_only_session(now, report)) {
+      tasks_.spawn(count_report_later(report, causes));
+    } else {
+      count_report(*added, std::chrono::microseconds(std::min(added->age_us(), kMaxReportAgeUs)), causes,
+                   added == &report);
+    }
   }
   // The predecessor's late requests are unknown, but would have counted together with these.
   if (has_inherited_latency_miss() && report.late_count() > report.within_budget_count() / 2)
@@ -253,7 +256,21 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
         (!response.has_write_surcharge() || member.write_surcharge < response.write_surcharge()))
       response.set_write_surcharge(*member.write_surcharge);
   }
+  shares_.exchange_shares(now, report, response);
   return response;
+}
+
+void Manager::count_report(const proto::ReportTrafficRequest& report, Duration age, uint32_t causes, bool is_current) {
+  slo_.add_report(report, context_.server.runtime.get_wall_time().time_since_epoch() - age, causes);
+  if (is_current) traffic_.add_report(context_.get_time(), report, context_.state.get_shards().size());
+}
+
+Task<> Manager::count_report_later(proto::ReportTrafficRequest report, uint32_t causes) {
+  const TimePoint arrival_time = context_.get_time();
+  co_await sleep_for(context_.server.runtime, RateExcess::kReportLag);
+  shares_.exclude_requests_above_budget(context_.get_time(), report);
+  count_report(report, context_.get_time() - arrival_time, report.late_count() + report.error_count() > 0 ? causes : 0,
+               /*is_current=*/true);
 }
 
 }  // namespace fedpool::pool

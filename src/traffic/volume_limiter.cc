@@ -1,0 +1,90 @@
+#include "traffic/volume_limiter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "runtime/scoped_increment.h"
+
+namespace fedpool::traffic {
+namespace {
+
+constexpr Duration kBurstTime = 100ms;
+constexpr Duration kMaxSleepTime = 1min;
+constexpr double kMinUnstableChange = 0.25;
+
+}  // namespace
+
+bool VolumeLimiter::Limit::set_rate(double rate, TimePoint now) {
+  const double previous_rate = std::exchange(rate_, rate);
+  const double balance = bucket_.get_balance(now);
+  const bool was_full = bucket_.is_full(now);
+  burst_ = rate > 0 ? std::max(min_burst_, rate * to_seconds(kBurstTime)) : 0;
+  bucket_ = {rate, burst_};
+  if (rate > 0 && !was_full) bucket_.consume(std::max(0.0, burst_ - balance), now);
+  return is_reported_throttled_ && std::abs(rate - previous_rate) > kMinUnstableChange * previous_rate;
+}
+
+TimePoint VolumeLimiter::Limit::get_ready_time(TimePoint now) const {
+  if (rate_ == 0) return now;
+  const double balance = bucket_.get_balance(now);
+  return balance > 0 ? now : now + from_seconds(std::min(-balance / rate_, to_seconds(kMaxSleepTime))) + 1us;
+}
+
+void VolumeLimiter::Limit::consume_tokens(double amount, TimePoint now) {
+  if (rate_ == 0) return;
+  bucket_.consume(amount, now);
+  unreported_amount_ += amount;
+}
+
+// The debt of a large request is reported as it is repaid. Otherwise the manager would make up for it too.
+std::optional<proto::RateUsage> VolumeLimiter::Limit::take_usage(TimePoint now) {
+  const double balance = bucket_.get_balance(now);
+  const double debt = std::max(0.0, -balance);
+  const double amount = std::exchange(unreported_amount_, debt) - debt;
+  is_reported_throttled_ = balance < burst_ / 2;
+  if (amount <= 0 && !is_reported_throttled_) return std::nullopt;
+  proto::RateUsage usage;
+  usage.set_amount(amount);
+  usage.set_is_throttled(is_reported_throttled_);
+  return usage;
+}
+
+std::optional<Task<>> VolumeLimiter::throttle_request(uint64_t payload_bytes) {
+  if (waiting_count_ == 0 && try_admit(payload_bytes)) return std::nullopt;
+  return wait_for_tokens(payload_bytes);
+}
+
+bool VolumeLimiter::try_admit(uint64_t payload_bytes) {
+  const TimePoint now = scheduler_.get_time();
+  if (requests_.get_ready_time(now) > now || bytes_.get_ready_time(now) > now) return false;
+  requests_.consume_tokens(1, now);
+  bytes_.consume_tokens(static_cast<double>(payload_bytes), now);
+  return true;
+}
+
+Task<> VolumeLimiter::wait_for_tokens(uint64_t payload_bytes) {
+  const ScopedIncrement waiting(waiting_count_);
+  const Mutex::Guard lock = co_await queue_.lock();
+  while (!try_admit(payload_bytes)) {
+    const TimePoint now = scheduler_.get_time();
+    if (requests_.needs_report(now) || bytes_.needs_report(now)) request_report_();
+    co_await rates_changed_.wait_until(std::max(requests_.get_ready_time(now), bytes_.get_ready_time(now)));
+  }
+}
+
+void VolumeLimiter::take_demand(proto::VolumeDemand& demand) {
+  const TimePoint now = scheduler_.get_time();
+  if (const auto usage = requests_.take_usage(now)) *demand.mutable_requests() = *usage;
+  if (const auto usage = bytes_.take_usage(now)) *demand.mutable_bytes() = *usage;
+}
+
+void VolumeLimiter::set_rates(double request_rate, double byte_rate) {
+  const TimePoint now = scheduler_.get_time();
+  bool is_unstable = requests_.set_rate(request_rate, now);
+  is_unstable |= bytes_.set_rate(byte_rate, now);
+  if (is_unstable) request_report_();
+  rates_changed_.notify_all();
+}
+
+}  // namespace fedpool::traffic

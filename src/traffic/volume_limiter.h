@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/task.h"
+#include "base/token_bucket.h"
+#include "pool/rate_shares.pb.h"
+#include "runtime/condition.h"
+#include "runtime/mutex.h"
+
+namespace fedpool::traffic {
+
+// Holds one volume's requests on one thread of a gateway to its shares of --max-iops and --max-bandwidth.
+class VolumeLimiter {
+ public:
+  // Calls `request_report` when the manager should learn soon that the demand has changed.
+  VolumeLimiter(Scheduler& scheduler, std::function<void()> request_report)
+      : scheduler_(scheduler), request_report_(std::move(request_report)) {}
+
+  // Returns the wait that must precede the request, if any. Requests pass in FIFO order.
+  std::optional<Task<>> throttle_request(uint64_t payload_bytes);
+  // Moves the usage since the previous call to `demand`.
+  void take_demand(proto::VolumeDemand& demand);
+  // Per second. 0 is no limit.
+  void set_rates(double request_rate, double byte_rate);
+
+ private:
+  class Limit {
+   public:
+    explicit Limit(double min_burst) : min_burst_(min_burst) {}
+
+    // Returns whether the consumer is throttled and the rate has changed much, which suggests that it will again.
+    bool set_rate(double rate, TimePoint now);
+    // Returns `now` if a request may pass.
+    [[nodiscard]] TimePoint get_ready_time(TimePoint now) const;
+    [[nodiscard]] bool needs_report(TimePoint now) const {
+      return !is_reported_throttled_ && get_ready_time(now) > now;
+    }
+    void consume_tokens(double amount, TimePoint now);
+    std::optional<proto::RateUsage> take_usage(TimePoint now);
+
+   private:
+    double min_burst_;
+    double rate_ = 0;
+    double burst_ = 0;
+    TokenBucket bucket_;
+    double unreported_amount_ = 0;
+    bool is_reported_throttled_ = false;
+  };
+
+  // Absorbs random arrivals at a low rate.
+  static constexpr double kMinBurstCount = 4;
+
+  bool try_admit(uint64_t payload_bytes);
+  Task<> wait_for_tokens(uint64_t payload_bytes);
+
+  Scheduler& scheduler_;
+  std::function<void()> request_report_;
+  Limit requests_{kMinBurstCount};
+  Limit bytes_{kMinBurstCount * kIoUnitBytes};
+  size_t waiting_count_ = 0;
+  Mutex queue_{scheduler_};
+  Condition rates_changed_{scheduler_};
+};
+
+}  // namespace fedpool::traffic

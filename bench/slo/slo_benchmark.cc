@@ -236,13 +236,14 @@ class ScenarioRun {
     const uint64_t volume_bytes = pool.at("capacity_mib").get<uint64_t>() / volume_count * kMiB;
     const PoolOptions options{.name = fmt::format("{}-{}", prefix, index),
                               .capacity_bytes = pool.at("capacity_mib").get<uint64_t>() * kMiB,
-                              .iops = pool.at("iops"),
+                              .iops = pool.value("initial_iops", pool.at("iops")),
                               .p99 = pool.at("p99_ms").get<int>() * 1ms,
                               .copy_count = pool.at("copies"),
                               .write_percent = pool.at("write_percent"),
                               .volume_bytes = volume_bytes,
                               .request_bytes = pool.value("request_bytes", kIoUnitBytes)};
     targets_.push_back(options.to_target());
+    targets_.back().set_iops(pool.at("iops"));
     PoolGroup& group = groups_[prefix];
     group.pool_ids.push_back(pool_ids_.emplace_back(cluster_.create_pool(options)));
     TenantResults& results = group.results.emplace_back();
@@ -257,8 +258,9 @@ class ScenarioRun {
       SimulatedGateway& gateway = cluster_.get_gateways()[tenants_.size() % cluster_.get_gateways().size()];
       tenants_.emplace_back(gateway, options.name, volume_index, pool, results);
     }
+    if (pool.contains("initial_iops")) set_target({{"pool", options.name}, {"iops", pool.at("iops")}});
     if (pool.contains("volume_count")) print_volume_widths(group.pool_ids.back());
-    group.promised_iops += static_cast<double>(options.iops);
+    group.promised_iops += pool.at("iops").get<double>();
     group.is_scored = pool.at("load").at("rate_fraction").get<double>() <= 1 && pool.value("is_scored", true);
   }
 

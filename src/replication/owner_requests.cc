@@ -175,12 +175,14 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
     co_return status;
   };
   ShapedStore& store = member.get_shaped_store();
-  Task<Status> operation = write.data.empty() ? write_piece(write.blocks, {})
-                                              : store.run_pieces(get_io_class(header), true, write.blocks, write_piece);
+  Task<Status> operation =
+      write.data.empty() ? write_piece(write.blocks, {})
+                         : store.run_pieces(get_io_class(header), header.volume_id, true, write.blocks, write_piece);
   // A deferrable write makes no request of the device.
-  const Status status = write.data.empty() && !write.is_deferrable
-                            ? co_await store.run_with_permit(get_io_class(header), true, 0, std::move(operation))
-                            : co_await operation;
+  const Status status =
+      write.data.empty() && !write.is_deferrable
+          ? co_await store.run_with_permit(get_io_class(header), true, 0, std::move(operation), header.volume_id)
+          : co_await operation;
   if (!status.ok() && may_be_stored) co_return ReplyStatus::kFailed;
   co_return absl::IsCancelled(status) ? check_epoch(member, header) : to_reply_status(status);
 }

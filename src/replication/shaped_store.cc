@@ -51,8 +51,8 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
     if (auto cached = cache_.find_blocks(object_id, blocks, whole.extents)) co_return *std::move(cached);
   }
   whole.extents.clear();
-  FEDPOOL_CO_RETURN_IF_ERROR(
-      co_await run_pieces(io_class, false, blocks, [&](BlockRange piece, shaper::Permit /*permit*/) -> Task<Status> {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(
+      io_class, object_id.volume_id, false, blocks, [&](BlockRange piece, shaper::Permit /*permit*/) -> Task<Status> {
         if (permit_time != nullptr) *permit_time = scheduler_.get_time();
         Task<Result<store::BlockData>> read =
             filter ? store_.read_prior_blocks(object_id, piece, filter) : store_.read_blocks(object_id, piece);
@@ -71,8 +71,8 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
 }
 
 Task<Status> ShapedStore::run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
-                                          Task<Status> operation) {
-  const Result<shaper::Permit> permit = co_await acquire_permit(io_class, is_write, byte_count);
+                                          Task<Status> operation, VolumeId volume_id) {
+  const Result<shaper::Permit> permit = co_await acquire_permit(io_class, is_write, byte_count, volume_id);
   if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
   co_return co_await operation;
 }

@@ -29,7 +29,8 @@ class ShapedStore {
 
   // Awaits `operation(piece, permit)`, a Task<Status>, for each piece of `blocks`. Returns the first failure.
   template <typename Operation>
-  Task<Status> run_pieces(shaper::IoClass io_class, bool is_write, BlockRange blocks, Operation operation) {
+  Task<Status> run_pieces(shaper::IoClass io_class, VolumeId volume_id, bool is_write, BlockRange blocks,
+                          Operation operation) {
     const uint64_t piece_blocks = get_max_piece_blocks(io_class);
     // Pieces that can hold whole cells of the store end at their boundaries.
     const bool is_aligned = blocks.size() > piece_blocks && piece_blocks >= store::kCellBlocks;
@@ -39,20 +40,22 @@ class ShapedStore {
                                const uint64_t begin = origin + index * piece_blocks;
                                const BlockRange piece = blocks.intersect({begin, begin + piece_blocks});
                                Result<shaper::Permit> permit =
-                                   co_await acquire_permit(io_class, is_write, piece.size() * kBlockBytes);
+                                   co_await acquire_permit(io_class, is_write, piece.size() * kBlockBytes, volume_id);
                                if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
                                co_return co_await operation(piece, *std::move(permit));
                              });
   }
 
   // Fails with kUnavailable, without starting `operation`, on a full queue.
-  Task<Status> run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count, Task<Status> operation);
+  Task<Status> run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count, Task<Status> operation,
+                               VolumeId volume_id = {});
 
  private:
   static constexpr size_t kMaxConcurrentPieces = 16;
 
-  Task<Result<shaper::Permit>> acquire_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count) {
-    return shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_repair_urgent_});
+  Task<Result<shaper::Permit>> acquire_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
+                                              VolumeId volume_id) {
+    return shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_repair_urgent_, volume_id});
   }
 
   Scheduler& scheduler_;

@@ -8,13 +8,14 @@
 
 #include "base/token_bucket.h"
 #include "runtime/condition.h"
+#include "shaper/pool_queue.h"
 #include "shaper/write_cost.h"
 #include "store/io_cost.h"
 
 namespace fedpool::shaper {
 namespace {
 
-// In order of priority. kGranted is ordered by deadline; the others by start-time fair queueing among the pools.
+// In order of priority. kGranted is ordered by deadline; the others by start-time fair queueing; see PoolQueue.
 enum Tier : size_t { kGranted, kAboveGrant, kMaintenance, kRepair, kBestEffort, kTierCount };
 
 // How much tenant work may wait in the device, where it can no longer be reordered.
@@ -41,6 +42,8 @@ constexpr Duration kRepairBacklogLatency = 1ms;
 // A grant's burst absorbs random arrivals. It is small because it delays the requests of other pools.
 constexpr double kGrantBurstUnits = 8;
 constexpr double kGrantBurstSeconds = 0.02;
+// A pool gets spare IOPS while its own requests with a deadline take at most this fraction of its p99 target.
+constexpr double kMaxSpareQueueFraction = 0.25;
 // The fraction of device time that each lower tier gets even if higher tiers could use all of it.
 constexpr double kBackgroundFloor = 0.02;
 // A tenant request that has waited this long in a lower tier may use its pool's grant.
@@ -64,19 +67,14 @@ TokenBucket make_grant_bucket(double iops, double write_surcharge = 0) {
 
 Duration get_lead_time(Tier tier) { return tier == kBestEffort ? Duration::zero() : kBackgroundLeadTime; }
 
-struct PoolQueue {
-  size_t request_count = 0;
-  uint64_t byte_count = 0;
-  Duration service_time{};
-  Duration finish_tag{};
-};
-
 struct Pool {
   PoolShare share{.p99 = kDefaultP99};
   TokenBucket grant_bucket;
   std::array<PoolQueue, kTierCount> queues;
   PoolCounters counters;
 };
+
+double get_burst_units(const Pool& pool) { return kGrantBurstUnits * (1 + pool.share.write_surcharge); }
 
 // Half of the target is left for the device and the network.
 Duration get_deadline_tag(const Pool& pool, TimePoint now) { return now.time_since_epoch() + pool.share.p99 / 2; }
@@ -127,7 +125,7 @@ class DeadlineShaper final : public Shaper {
     const Duration service_time = profile_.get_service_time(request.byte_count);
     const double units = count_io_units(request.byte_count);
     const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
-    const Tier tier = classify_request(*pool, request.io_class, units * get_unit_cost(*pool, write_bytes), now);
+    const Tier tier = classify_request(*pool, request, units * get_unit_cost(*pool, write_bytes), now);
     const auto count_delivery = [&] {
       pool->counters.delivered_units[static_cast<size_t>(request.io_class)] += units;
       delivered_units_[static_cast<size_t>(request.io_class)] += units;
@@ -140,25 +138,23 @@ class DeadlineShaper final : public Shaper {
     }
 
     PoolQueue& pool_queue = pool->queues[tier];
-    if (pool_queue.request_count >= kMaxQueuedRequests || pool_queue.byte_count >= kMaxQueuedBytes) {
+    if (pool_queue.get_request_count() >= kMaxQueuedRequests || pool_queue.get_byte_count() >= kMaxQueuedBytes) {
       ++pool->counters.rejected_count;
       co_return absl::ResourceExhaustedError(
-          fmt::format("the pool's device queue is full: request_count={} byte_count={}", pool_queue.request_count,
-                      pool_queue.byte_count));
+          fmt::format("the pool's device queue is full: request_count={} byte_count={}", pool_queue.get_request_count(),
+                      pool_queue.get_byte_count()));
     }
     TierQueue& tier_queue = tiers_[tier];
-    const Duration tag =
-        tier == kGranted ? get_deadline_tag(*pool, now) : std::max(pool_queue.finish_tag, tier_queue.virtual_time);
-    pool_queue.finish_tag =
-        tag + (tier == kRepair && request.is_urgent ? service_time / kUrgentRepairWeight : service_time);
-    const auto count_request = [&](int sign) {
-      pool_queue.request_count += sign;
-      pool_queue.byte_count += sign * request.byte_count;
-      pool_queue.service_time += sign * service_time;
-      tier_queue.service_time += sign * service_time;
+    const PoolQueue::Entry entry{request.volume_id, request.byte_count, service_time};
+    const Duration fair_tag = pool_queue.add_request(
+        entry, tier == kRepair && request.is_urgent ? service_time / kUrgentRepairWeight : service_time,
+        tier_queue.virtual_time);
+    const Duration tag = tier == kGranted ? get_deadline_tag(*pool, now) : fair_tag;
+    tier_queue.service_time += service_time;
+    const absl::Cleanup uncount_request = [&] {
+      pool_queue.remove_request(entry);
+      tier_queue.service_time -= service_time;
     };
-    count_request(1);
-    const absl::Cleanup uncount_request = [&] { count_request(-1); };
     Pool* granted_pool = is_tenant_class(request.io_class) && pool->share.iops > 0 ? pool.get() : nullptr;
     QueuedRequest queued{{}, tag, now, service_time, write_bytes, granted_pool, Condition(scheduler_), {}};
     tier_queue.requests.insert(queued);
@@ -170,9 +166,10 @@ class DeadlineShaper final : public Shaper {
 
   [[nodiscard]] Duration get_expected_latency(PoolId pool_id) const override {
     // The declared backlog shows that a device is saturated before its burst allowance is spent.
-    const Duration backlog = std::max(get_pending_time(), meter_.get_declared_idle_time() - scheduler_.get_time()) +
-                             tiers_[kGranted].service_time +
-                             std::min(kMaxReportedOwnBacklog, get_pool(pool_id)->queues[kAboveGrant].service_time);
+    const Duration backlog =
+        std::max(get_pending_time(), meter_.get_declared_idle_time() - scheduler_.get_time()) +
+        tiers_[kGranted].service_time +
+        std::min(kMaxReportedOwnBacklog, get_pool(pool_id)->queues[kAboveGrant].get_service_time());
     const double slowdown = meter_.is_faster_than_declared() ? meter_.get_recent_slowdown()
                                                              : std::max(1.0, meter_.get_sustained_slowdown());
     const Duration latency =
@@ -232,15 +229,28 @@ class DeadlineShaper final : public Shaper {
     return entry == pools_.end() ? default_pool_ : entry->second;
   }
 
-  Tier classify_request(Pool& pool, IoClass io_class, double units, TimePoint now) {
+  Tier classify_request(Pool& pool, const IoRequest& request, double units, TimePoint now) {
+    const IoClass io_class = request.io_class;
     if (io_class == IoClass::kMaintenance) return kMaintenance;
     if (io_class == IoClass::kRepair) return kRepair;
     if (io_class == IoClass::kScrub) return kBestEffort;
     if (io_class == IoClass::kAboveBudget) {
       // A tenant's whole queue depth may be above its budget, so such requests get the grant that would go unused.
-      if (pool.grant_bucket.get_balance(now) < kGrantBurstUnits * (1 + pool.share.write_surcharge)) return kBestEffort;
+      if (pool.grant_bucket.get_balance(now) < get_burst_units(pool)) return kBestEffort;
     }
-    return pool.grant_bucket.try_consume(units, now) || spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
+    // A pool with a backlog above its grant would take the spare IOPS that the others need for their random peaks. Its
+    // light volumes have priority for the grant, also over the overdue requests.
+    if (PoolQueue& backlog = pool.queues[kAboveGrant]; backlog.get_request_count() > 0) {
+      const bool is_light = pool.share.iops > 0 && backlog.try_charge_light_volume(
+                                                       request.volume_id, from_seconds(units / pool.share.iops), now);
+      return pool.grant_bucket.try_consume(units, now, is_light ? kGrantBurstUnits + get_burst_units(pool) : 0)
+                 ? kGranted
+                 : kAboveGrant;
+    }
+    if (pool.grant_bucket.try_consume(units, now)) return kGranted;
+    // Requests may cost more than they are charged, and the spare IOPS then do not exist.
+    const bool may_use_spare = pool.queues[kGranted].get_service_time() <= pool.share.p99 * kMaxSpareQueueFraction;
+    return may_use_spare && spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
   }
 
   [[nodiscard]] Duration get_batch_delay(const Pool& pool, Tier tier, uint64_t write_bytes) const {

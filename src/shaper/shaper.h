@@ -28,6 +28,7 @@ struct IoRequest {
   uint64_t byte_count = 0;
   bool is_write = false;
   bool is_urgent = false;  // Gives a repair a larger share than other repairs.
+  VolumeId volume_id{};    // Of a tenant request. The volumes of a pool share what it gets.
 };
 
 // The sum of one pool's grants on this server.

@@ -76,8 +76,14 @@ void VolumeBudget::record_outcome(bool is_late) {
 }
 
 void VolumeBudget::take_demand(proto::VolumeDemand& demand) {
-  set_active(admitted_units_ > 0);
-  demand.set_budget_units(std::max(0.0, std::exchange(admitted_units_, 0)));
+  const double units = std::exchange(admitted_units_, 0);
+  const bool is_throttled =
+      std::exchange(was_bucket_empty_, false) || !waiting_reads_.empty() || !waiting_writes_.empty();
+  set_active(units > 0 || is_throttled);
+  if (is_active_) {
+    demand.mutable_budget()->set_amount(std::max(0.0, units));
+    demand.mutable_budget()->set_is_throttled(is_throttled);
+  }
   demand.set_within_budget_count(std::exchange(within_budget_count_, 0));
   demand.set_late_count(std::exchange(late_count_, 0));
 }
@@ -152,6 +158,7 @@ std::optional<VolumeBudget::Ticket> VolumeBudget::try_admit(double cost) {
   const TimePoint refill_time = get_refill_time();
   if (refill_time > now + kTimelyBurstTime) exceeded_time_ = now;
   const bool is_within_budget = refill_time < now + kBurstTime;
+  was_bucket_empty_ |= !is_within_budget;
   if (!is_within_budget && !try_enter_window(cost, now)) return std::nullopt;
   admitted_units_ += cost;
   if (is_within_budget) return spend_tokens(cost, now);

@@ -118,6 +118,7 @@ class VolumeBudget {
   TimePoint exceeded_time_ = TimePoint::min();
   // Since the previous report.
   double admitted_units_ = 0;
+  bool was_bucket_empty_ = false;
   uint32_t within_budget_count_ = 0;
   uint32_t late_count_ = 0;
   size_t above_budget_units_ = 0;

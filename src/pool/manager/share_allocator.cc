@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "pool/manager/gateway_table.h"
 #include "shaper/write_cost.h"
 
 namespace fedpool::pool {
@@ -58,11 +59,9 @@ void ShareAllocator::exchange_shares(TimePoint now, const proto::ReportTrafficRe
                                      proto::ReportTrafficRequest::Response& response) {
   const proto::PoolTarget& target = state_.get_target();
   budget_rate_ = std::max(1.0, shaper::compute_target_iops(target, response.write_surcharge()));
-  if (!report.demands().empty()) {
-    if (std::exchange(active_session_id_, report.session_id()) != report.session_id())
-      earlier_active_time_ = active_time_;
-    active_time_ = now;
-  }
+  if (std::exchange(latest_session_id_, report.session_id()) != report.session_id())
+    other_report_time_ = latest_report_time_;
+  latest_report_time_ = now;
   std::map<VolumeId, const proto::VolumeDemand*> demands;
   for (const auto& [volume_id, connection_count] : report.connection_counts())
     demands[VolumeId{volume_id}] = &proto::VolumeDemand::default_instance();
@@ -76,9 +75,9 @@ void ShareAllocator::exchange_shares(TimePoint now, const proto::ReportTrafficRe
   for (const auto& [volume_id, demand] : demands) {
     const RateDivider::Consumer consumer{volume_id, report.session_id()};
     const proto::VolumeLayout& volume = *state_.find_volume(volume_id);
-    const double budget_units = get_valid_amount(demand->budget_units());
-    budget_.record_usage(now, consumer, {interval, budget_units});
-    budget_excess_.add_usage(now, interval, budget_units / (kBudgetTolerance * budget_rate_));
+    const RateDivider::Usage budget_usage = make_usage(demand->budget());
+    budget_.record_usage(now, consumer, budget_usage);
+    budget_excess_.add_usage(now, interval, budget_usage.amount / (kBudgetTolerance * budget_rate_));
     request_limit_.record_usage(now, consumer, make_usage(demand->requests()), target.max_iops(), volume.max_iops());
     byte_limit_.record_usage(now, consumer, make_usage(demand->bytes()), target.max_bandwidth(),
                              volume.max_bandwidth());
@@ -89,21 +88,22 @@ void ShareAllocator::exchange_shares(TimePoint now, const proto::ReportTrafficRe
     const RateDivider::Consumer consumer{volume_id, report.session_id()};
     const proto::VolumeLayout& volume = *state_.find_volume(volume_id);
     proto::VolumeShare share;
-    if (is_budget_exceeded)
+    // An idle volume reports so rarely that its share would be outdated.
+    if (is_budget_exceeded && demand->has_budget())
       share.set_budget_units_per_second(budget_.compute_share(now, consumer, budget_rate_).fair_rate);
     *share.mutable_requests() = request_limit_.compute_share(now, consumer, demand->requests().is_throttled(),
                                                              target.max_iops(), volume.max_iops());
     *share.mutable_bytes() = byte_limit_.compute_share(now, consumer, demand->bytes().is_throttled(),
                                                        target.max_bandwidth(), volume.max_bandwidth());
-    if (!is_budget_exceeded && share.requests().rate() == 0 && share.bytes().rate() == 0) continue;
+    if (share.budget_units_per_second() + share.requests().rate() + share.bytes().rate() == 0) continue;
     share.set_volume_id(to_number(volume_id));
     *response.add_shares() = std::move(share);
   }
 }
 
 bool ShareAllocator::is_only_session(TimePoint now, const proto::ReportTrafficRequest& report) const {
-  const TimePoint other_time = report.session_id() == active_session_id_ ? earlier_active_time_ : active_time_;
-  return now > other_time + 2 * RateExcess::kReportLag;
+  const TimePoint other_time = report.session_id() == latest_session_id_ ? other_report_time_ : latest_report_time_;
+  return now > other_time + kAttachmentReportInterval + RateExcess::kReportLag;
 }
 
 void ShareAllocator::exclude_requests_above_budget(TimePoint now, proto::ReportTrafficRequest& report) {

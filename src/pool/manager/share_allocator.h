@@ -20,7 +20,7 @@ class ShareAllocator {
   // Records the demands of `report`, and adds the shares to `response`, which must have its write_surcharge.
   void exchange_shares(TimePoint now, const proto::ReportTrafficRequest& report,
                        proto::ReportTrafficRequest::Response& response);
-  // Whether the session of `report` has been the only one with requests, and so has known the use of the budget.
+  // Whether no other session uses the pool, so that the one of `report` has known the whole use of the budget.
   [[nodiscard]] bool is_only_session(TimePoint now, const proto::ReportTrafficRequest& report) const;
   // Call RateExcess::kReportLag after the arrival of `report`. Removes the requests of the volumes that were above
   // their part of the budget from its within_budget_count and its late_count.
@@ -66,9 +66,9 @@ class ShareAllocator {
   RateExcess budget_excess_{kBudgetBurstTime + 100ms};
   Limit request_limit_;
   Limit byte_limit_;
-  uint64_t active_session_id_ = 0;                    // Of the latest report with demands.
-  TimePoint active_time_ = TimePoint::min();          // Of that report.
-  TimePoint earlier_active_time_ = TimePoint::min();  // Of the latest such report of another session.
+  uint64_t latest_session_id_ = 0;
+  TimePoint latest_report_time_ = TimePoint::min();
+  TimePoint other_report_time_ = TimePoint::min();  // The latest of a session other than latest_session_id_.
 };
 
 }  // namespace fedpool::pool

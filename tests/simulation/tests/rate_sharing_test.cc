@@ -57,7 +57,7 @@ class RateSharing : public testing::Test {
   void expect_no_miss(PoolId pool_id) {
     const proto::PoolStatus status = cluster->get_pool_status(pool_id);
     EXPECT_EQ(status.state(), proto::POOL_STATE_HEALTHY) << testing::PrintToString(status.reasons());
-    EXPECT_EQ(status.slo().missed_count(), 0);
+    EXPECT_EQ(status.slo().missed_count(), 0) << status.name();
     EXPECT_GT(status.slo().met_count(), 0);
   }
 

@@ -14,15 +14,24 @@ class PoolBudgetTest : public testing::Test {
     target.set_iops(100);
     target.set_copies(3);
     target.set_write_percent(50);
-    budget.set_target(target);
+    pool.set_target(target);
   }
 
-  PoolBudget::Ticket admit_write(double io_units) { return simulation.run_task(budget.admit_request(io_units, true)); }
+  VolumeBudget::Ticket admit_write(double io_units) {
+    return simulation.run_task(budget.admit_request(io_units, true));
+  }
+
+  int count_reads_within_budget(VolumeBudget& volume) {
+    int count = 0;
+    while (!simulation.run_task(volume.admit_request(1, false)).is_above_budget) ++count;
+    return count;
+  }
 
   simulation::Simulation simulation;
   proto::PoolTarget target;
   BudgetRegistry budgets;
-  PoolBudget budget{simulation, budgets.acquire_value(PoolId{1})};
+  PoolBudget pool{budgets.acquire_value(PoolId{1})};
+  VolumeBudget budget{simulation, pool, VolumeId{1}};
 };
 
 TEST_F(PoolBudgetTest, WritesSpendTheirCostOfABudgetThatIncludesIt) {
@@ -32,7 +41,7 @@ TEST_F(PoolBudgetTest, WritesSpendTheirCostOfABudgetThatIncludesIt) {
     while (!simulation.run_task(budget.admit_request(1, is_write, request_bytes)).is_above_budget) ++count;
     return count;
   };
-  budget.set_write_surcharge(1);
+  pool.set_write_surcharge(1);
   EXPECT_NEAR(count_within_budget(false, kIoUnitBytes), 350, 1);
   EXPECT_NEAR(count_within_budget(true, kIoUnitBytes), 350.0 / 6, 1);
   EXPECT_GT(count_within_budget(true, kBlockBytes), 350 / 5);
@@ -46,18 +55,43 @@ TEST_F(PoolBudgetTest, AllowsABurstOfOneSecondAndChargesEachCopy) {
   EXPECT_FALSE(admit_write(1).is_above_budget);
 }
 
-TEST_F(PoolBudgetTest, ThreadsShareTheTokensOfOnePool) {
+TEST_F(PoolBudgetTest, ThreadsShareTheTokensOfOnePoolButEachVolumeKeepsAnEqualPart) {
   admit_write(67);
   for (const PoolId pool_id : {PoolId{1}, PoolId{2}}) {
-    PoolBudget other_budget(simulation, BudgetRegistry(budgets).acquire_value(pool_id));
-    other_budget.set_target(target);
-    EXPECT_EQ(simulation.run_task(other_budget.admit_request(1, true)).is_above_budget, pool_id == PoolId{1});
+    PoolBudget other_pool(BudgetRegistry(budgets).acquire_value(pool_id));
+    other_pool.set_target(target);
+    VolumeBudget other_volume(simulation, other_pool, VolumeId{2});
+    // The half includes an extra burst of 6 units.
+    EXPECT_NEAR(count_reads_within_budget(other_volume), pool_id == PoolId{1} ? 106 : 200, 1);
   }
+}
+
+TEST_F(PoolBudgetTest, VolumeUsesThePartsThatOthersLeave) {
+  VolumeBudget quiet_volume(simulation, pool, VolumeId{2});
+  simulation.run_task(quiet_volume.admit_request(1, false));
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_NEAR(count_reads_within_budget(budget), 199, 1);
+  EXPECT_FALSE(simulation.run_task(quiet_volume.admit_request(1, false)).is_above_budget);
+  EXPECT_TRUE(budget.was_exceeded_since(start_time));
+  EXPECT_FALSE(quiet_volume.was_exceeded_since(start_time));
+}
+
+TEST_F(PoolBudgetTest, ShareReplacesTheTokensOfTheGatewayUntilItEnds) {
+  budget.set_share(50);
+  count_reads_within_budget(budget);
+  simulation.advance_time(1s);
+  EXPECT_NEAR(count_reads_within_budget(budget), 50, 1);
+  proto::VolumeDemand demand;
+  budget.take_demand(demand);
+  EXPECT_TRUE(demand.budget().is_throttled());
+  budget.set_share(0);
+  simulation.advance_time(1s);
+  EXPECT_NEAR(count_reads_within_budget(budget), 200, 1);
 }
 
 TEST_F(PoolBudgetTest, WaitsForTokensWhileARequestAboveTheBudgetIsOverdue) {
   admit_write(200);
-  const PoolBudget::Ticket overdue = admit_write(1);
+  const VolumeBudget::Ticket overdue = admit_write(1);
   ASSERT_TRUE(overdue.is_above_budget);
   simulation.advance_time(1s);
   const TimePoint start_time = simulation.get_time();
@@ -67,7 +101,7 @@ TEST_F(PoolBudgetTest, WaitsForTokensWhileARequestAboveTheBudgetIsOverdue) {
 
 TEST_F(PoolBudgetTest, OverdueRequestReducesTheWindowAboveTheBudget) {
   admit_write(200);
-  std::optional<PoolBudget::Ticket> ticket = admit_write(2);
+  std::optional<VolumeBudget::Ticket> ticket = admit_write(2);
   EXPECT_TRUE(admit_write(1).is_above_budget);
   simulation.advance_time(200ms);
   admit_write(200);

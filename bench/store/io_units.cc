@@ -1,7 +1,9 @@
 #include <numeric>
+#include <set>
 
 #include "benchmarks.h"
 #include "runtime/emulated_device.h"
+#include "runtime/parallel.h"
 #include "shaper/store_pacing.h"
 #include "simulation/runtime/simulation.h"
 #include "support.h"
@@ -36,7 +38,12 @@ class IoUnitsBenchmark {
     options_.starts_fragmented || options_.starts_aged ? prefill_randomly() : prefill_sequentially();
     if (options_.starts_fragmented) reopen_store();
     measure_scan();
-    for (int phase = 0; phase < kPhaseCount; ++phase) run_phase(phase == 1 ? options_.backfill_fraction : 0);
+    for (int phase = 0; phase < kPhaseCount; ++phase) {
+      if (phase == 1 && options_.snapshot_share > 0) snapshot_tasks_.spawn(run_snapshots());
+      run_phase(phase == 1 ? options_.backfill_fraction : 0);
+    }
+    snapshot_tasks_.cancel_all();
+    link_tasks_.cancel_all();
     measure_scan();
     if (options_.idle_seconds > 0) {
       memory_.io_units = 0;
@@ -54,6 +61,7 @@ class IoUnitsBenchmark {
     store_.reset();
     StoreOptions options = options_.store;
     options.profile = profile_;
+    options.log_device = shaper_->get_metered_log_device();
     options.uses_write_back &= uses_write_back;
     if (options_.shaper_p99_ms > 0) options.pacing = shaper::make_store_pacing(*shaper_);
     options.pacing.acquire_permit = [this, acquire_permit = options.pacing.acquire_permit](
@@ -99,7 +107,7 @@ class IoUnitsBenchmark {
   }
 
   void run_phase(double backfill_fraction) {
-    memory_.io_units = memory_.read_units = paced_units_ = 0;
+    memory_.io_units = memory_.read_units = log_memory_.io_units = paced_units_ = 0;
     memory_.write_count = memory_.allocating_write_count = 0;
     memory_.write_units_by_region.clear();
     read_latencies_.clear();
@@ -118,6 +126,7 @@ class IoUnitsBenchmark {
     for (const auto& [region, units] : memory_.write_units_by_region) {
       fmt::print("{}={:.3f} ", region, units / write_latencies_.size());
     }
+    if (options_.has_log_device) fmt::print("log_device={:.3f} ", log_memory_.io_units / write_latencies_.size());
     fmt::print(
         "units_per_write={:.3f} of_which_paced={:.3f} units_per_read={:.3f} write_p50_ms={:.2f} write_p99_ms={:.2f} "
         "write_max_ms={:.0f} read_p99_ms={:.2f}\n",
@@ -140,6 +149,51 @@ class IoUnitsBenchmark {
     check_status(co_await store_->write_blocks(writes_.make_write(blocks)));
   }
 
+  Task<> run_snapshots() {
+    for (const uint64_t block_count = blocks_by_rank_.size();; slot_begin_ += block_count) {
+      cut_ = writes_.take_version();
+      unpreserved_count_ = static_cast<int64_t>(options_.snapshot_share * block_count);
+      if (options_.snapshot_interval_seconds == 0) co_return;
+      co_await sleep_for(process_, options_.snapshot_interval_seconds * 1s);
+      unpreserved_count_ = 0;
+      check_status(co_await store_->write_blocks(
+          {kBenchmarkObject, {slot_begin_, slot_begin_ + block_count}, writes_.take_version()}));
+    }
+  }
+
+  // As on a replica, the watermark passes a write only after the links to what it has replaced.
+  Task<> write_and_preserve(BlockRange blocks) {
+    BlockWrite write = writes_.make_write(blocks);
+    if (options_.snapshot_share == 0) co_return check_status(co_await store_->write_blocks(std::move(write)));
+    const Version version = write.version;
+    unsettled_sequences_.insert(version.sequence);
+    write.is_reversible = true;
+    write.watermark = {version.epoch, *unsettled_sequences_.begin() - 1};
+    check_status(co_await store_->write_blocks(std::move(write)));
+    link_tasks_.spawn(link_replaced_blocks({version, blocks}));
+  }
+
+  Task<> link_replaced_blocks(VersionedRange write) {
+    const auto skip_write = [&](Version version, uint64_t /*block_index*/) {
+      return version < write.version ? WriteVisibility::kVisible : WriteVisibility::kSkipped;
+    };
+    std::vector<BlockWrite> links;
+    const Result<ExtentList> replaced = co_await store_->read_prior_extents(kBenchmarkObject, write.blocks, skip_write);
+    for (const Extent& extent : replaced.value()) {
+      if (extent.version > cut_ || unpreserved_count_ <= 0) continue;
+      unpreserved_count_ -= static_cast<int64_t>(extent.blocks.size());
+      links.push_back({.object_id = kBenchmarkObject,
+                       .blocks = {slot_begin_ + extent.blocks.begin, slot_begin_ + extent.blocks.end},
+                       .version = writes_.take_version(),
+                       .link_sources = {{extent.version, extent.blocks}},
+                       .is_deferrable = true});
+    }
+    co_await run_in_parallel(process_, links.size(), kMaxTransferBlocks, [&](size_t index) -> Task<> {
+      check_status(co_await store_->write_blocks(std::move(links[index])));
+    });
+    unsettled_sequences_.erase(write.version.sequence);
+  }
+
   Task<> run_request() {
     const uint64_t block_count = draw_size_(random_) + 1;
     const uint64_t begin = std::min(blocks_by_rank_[draw_rank_(random_)], blocks_by_rank_.size() - block_count) /
@@ -156,7 +210,7 @@ class IoUnitsBenchmark {
         batch_timer_.start_after(interval - start_time.time_since_epoch() % interval);
         co_await batch_released_.wait();
       }
-      check_status(co_await store_->write_blocks(writes_.make_write(blocks)));
+      co_await write_and_preserve(blocks);
       write_latencies_.push_back(simulation_.get_time() - start_time);
     }
   }
@@ -168,7 +222,10 @@ class IoUnitsBenchmark {
   CountingDevice memory_;
   DeviceProfile profile_;
   EmulatedDevice device_{process_, memory_, profile_};
-  std::unique_ptr<shaper::Shaper> shaper_ = shaper::make_shaper(process_, device_, profile_);
+  CountingDevice log_memory_{round_up(std::max(memory_.get_size_bytes() / 100, kMinLogDeviceBytes), kBlockBytes)};
+  EmulatedDevice log_device_{process_, log_memory_, profile_};
+  std::unique_ptr<shaper::Shaper> shaper_ =
+      shaper::make_shaper(process_, device_, profile_, options_.has_log_device ? &log_device_ : nullptr);
   std::unique_ptr<Store> store_;
   WriteFactory writes_{options_.compressible_share};
   std::vector<uint64_t> blocks_by_rank_;
@@ -181,6 +238,12 @@ class IoUnitsBenchmark {
   double paced_units_ = 0;
   std::vector<Duration> read_latencies_;
   std::vector<Duration> write_latencies_;
+  uint64_t slot_begin_ = kAllBlocks.end / 2;
+  Version cut_;                    // Of the present snapshot.
+  int64_t unpreserved_count_ = 0;  // How many more blocks it may retain.
+  std::set<uint64_t> unsettled_sequences_;
+  TaskScope snapshot_tasks_;
+  TaskScope link_tasks_;
 };
 
 }  // namespace

@@ -130,6 +130,11 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     assert api.send_request("GET", "pools/db/slo?since_s=60")["attainment"] is None
     api.send_request("PATCH", "pools/db/volumes/disk", {"size_bytes": 2 * MIB}, expected_status=204)
     assert api.send_request("GET", "pools/db/volumes")[0]["size_bytes"] == 2 * MIB
+    api.send_request("PATCH", "pools/db/volumes/disk", {"max_iops": 50}, expected_status=204)
+    assert api.send_request("GET", "pools/db/volumes/disk")["max_iops"] == 50
+    api.send_request("PUT", "pools/db/volumes/disk", {"size_bytes": 2 * MIB, "max_iops": 60}, expected_status=409)
+    api.send_request("PATCH", "pools/db/volumes/disk", {"max_bandwidth": 1}, expected_status=400)
+    assert api.send_request("PATCH", "pools/db", {"max_bandwidth": MIB})["max_bandwidth"] == MIB
     api.send_request("DELETE", "pools/db/volumes/disk", expected_status=204)
 
     assert api.send_request("PUT", "pools/db/credentials/host")["identity"] == "db+host"

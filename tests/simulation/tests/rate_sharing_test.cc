@@ -99,8 +99,6 @@ class OverloadedPool : public RateSharing, public testing::WithParamInterface<Ov
     for (int window_index = 0; window_index < 4; ++window_index) {
       busy->clear_results();
       measure_rate(*quiet, 10s);
-      fmt::print("quiet p99={} busy={} p99={}\n", quiet->get_p99_ms(), busy->get_request_count() / 10,
-                 busy->get_p99_ms());
       EXPECT_LT(quiet->get_p99_ms(), 100) << "window_index=" << window_index;
       EXPECT_GT(busy->get_request_count(), 1000);
     }
@@ -177,7 +175,6 @@ TEST_P(PoolOnManyGateways, MeetsItsPromiseWithShiftingDemand) {
   }
   for (int window_index = 0; window_index < 3; ++window_index) {
     EXPECT_NEAR(measure_rate(load, 10s), kIops, kIops / 20);
-    fmt::print("p99={}\n", load.get_p99_ms());
     EXPECT_LT(load.get_p99_ms(), 25) << "window_index=" << window_index;
   }
   if (GetParam()) expect_no_miss(pool_id);
@@ -218,9 +215,7 @@ TEST_P(PoolLimit, HoldsFromTheStartAndCausesNoMiss) {
   TimedLoad load(*cluster, {.request_bytes = kBlockBytes});
   for (size_t index = 0; index < gateway_count; ++index) load.start_closed_loop(index, *volumes[index], depth);
   for (int window_index = 0; window_index < 3; ++window_index) {
-    const double rate = measure_rate(load, 10s);
-    fmt::print("rate={}\n", rate);
-    EXPECT_NEAR(rate, 500, 50) << "window_index=" << window_index;
+    EXPECT_NEAR(measure_rate(load, 10s), 500, 50) << "window_index=" << window_index;
   }
   EXPECT_EQ(cluster->get_pool_status(pool_id).slo().missed_count(), 0);
 }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/test_hooks.h"
 #include "runtime/scoped_increment.h"
 
 namespace fedpool::traffic {
@@ -31,10 +32,11 @@ TimePoint VolumeLimiter::Limit::get_ready_time(TimePoint now) const {
   return balance > 0 ? now : now + from_seconds(std::min(-balance / rate_, to_seconds(kMaxSleepTime))) + 1us;
 }
 
-void VolumeLimiter::Limit::consume_tokens(double amount, TimePoint now) {
-  if (rate_ == 0) return;
+bool VolumeLimiter::Limit::consume_tokens(double amount, TimePoint now) {
+  if (rate_ == 0) return false;
   bucket_.consume(amount, now);
   unreported_amount_ += amount;
+  return unreported_amount_ > burst_ && std::exchange(is_reported_idle_, false);
 }
 
 // The debt of a large request is reported as it is repaid. Otherwise the manager would make up for it too.
@@ -43,7 +45,8 @@ std::optional<proto::RateUsage> VolumeLimiter::Limit::take_usage(TimePoint now) 
   const double debt = std::max(0.0, -balance);
   const double amount = std::exchange(unreported_amount_, debt) - debt;
   is_reported_throttled_ = balance < burst_ / 2;
-  if (amount <= 0 && !is_reported_throttled_) return std::nullopt;
+  is_reported_idle_ = amount <= 0 && !is_reported_throttled_;
+  if (is_reported_idle_) return std::nullopt;
   proto::RateUsage usage;
   usage.set_amount(amount);
   usage.set_is_throttled(is_reported_throttled_);
@@ -58,12 +61,14 @@ std::optional<Task<>> VolumeLimiter::throttle_request(uint64_t payload_bytes) {
 bool VolumeLimiter::try_admit(uint64_t payload_bytes) {
   const TimePoint now = scheduler_.get_time();
   if (requests_.get_ready_time(now) > now || bytes_.get_ready_time(now) > now) return false;
-  requests_.consume_tokens(1, now);
-  bytes_.consume_tokens(static_cast<double>(payload_bytes), now);
+  bool needs_report = requests_.consume_tokens(1, now);
+  needs_report |= bytes_.consume_tokens(static_cast<double>(payload_bytes), now);
+  if (needs_report) request_report_();
   return true;
 }
 
 Task<> VolumeLimiter::wait_for_tokens(uint64_t payload_bytes) {
+  FEDPOOL_COVER("traffic.throttled_request");
   const ScopedIncrement waiting(waiting_count_);
   const Mutex::Guard lock = co_await queue_.lock();
   while (!try_admit(payload_bytes)) {

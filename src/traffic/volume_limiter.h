@@ -37,7 +37,8 @@ class VolumeLimiter {
     [[nodiscard]] bool needs_report(TimePoint now) const {
       return !is_reported_throttled_ && get_ready_time(now) > now;
     }
-    void consume_tokens(double amount, TimePoint now);
+    // Returns whether this ends an idle period. The share may then predate many other consumers.
+    bool consume_tokens(double amount, TimePoint now);
     std::optional<proto::RateUsage> take_usage(TimePoint now);
 
    private:
@@ -47,6 +48,7 @@ class VolumeLimiter {
     TokenBucket bucket_;
     double unreported_amount_ = 0;
     bool is_reported_throttled_ = false;
+    bool is_reported_idle_ = true;
   };
 
   // Absorbs random arrivals at a low rate.

@@ -15,6 +15,8 @@ constexpr Duration kDemandLifetime = 2500ms;
 constexpr Duration kSessionLifetime = 2 * kAttachmentReportInterval + 1s;
 // The pool's level is reused for this long per volume, which bounds the processor time of its computation.
 constexpr Duration kLevelLifetimePerVolume = 20us;
+// Unless further throttled sessions have lowered it by this fraction.
+constexpr double kMaxLevelError = 0.1;
 
 }  // namespace
 
@@ -53,6 +55,7 @@ void RateDivider::record_usage(TimePoint now, Consumer consumer, const Usage& us
   Volume& volume = volumes_[consumer.volume_id];
   volume.rate = volume_rate;
   Session& session = volume.sessions[consumer.session_id];
+  if (usage.is_throttled && !session.is_throttled && tolerated_arrival_count_-- == 0) next_level_time_ = now;
   const double kept_fraction = std::max(0.0, 1 - to_seconds(usage.interval) / to_seconds(kAveragingTime));
   session = {now,
              session.used_rate * kept_fraction + usage.amount / to_seconds(std::max(usage.interval, kAveragingTime)),
@@ -76,6 +79,7 @@ double RateDivider::get_pool_level(TimePoint now, double pool_rate) {
     demands.reserve(volumes_.size());
     for (const auto& [volume_id, volume] : volumes_) demands.push_back(volume.sum_demands(now));
     pool_level_ = compute_fair_level(std::move(demands), pool_rate);
+    tolerated_arrival_count_ = static_cast<int64_t>(kMaxLevelError * pool_rate / pool_level_);
     next_level_time_ = now + kLevelLifetimePerVolume * static_cast<int64_t>(volumes_.size());
   }
   return pool_level_;

@@ -64,6 +64,7 @@ class RateDivider {
 
   std::map<VolumeId, Volume> volumes_;
   double pool_level_ = 0;
+  int64_t tolerated_arrival_count_ = 0;  // Of throttled sessions, until pool_level_ is outdated.
   TimePoint next_level_time_ = TimePoint::min();
   TimePoint next_expiry_time_ = TimePoint::min();
 };

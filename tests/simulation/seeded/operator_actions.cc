@@ -38,6 +38,14 @@ Task<> change_copy_count(Fault fault) {
   return set_target(context, pool_id, pool);
 }
 
+// The limit stays if its removal fails.
+Task<> set_volume_limit(RunContext& context, std::string pool_name, uint64_t max_iops) {
+  proto::VolumeSettings settings;
+  settings.set_max_iops(max_iops);
+  log_result(fmt::format("set the volume of {} to max_iops={}", pool_name, max_iops),
+             co_await context.cluster.get_admin().set_volume(pool_name, kDefaultVolumeName, settings));
+}
+
 // The temporary target may be infeasible.
 Task<> change_resources(Fault fault) {
   Random& random = fault.context.random;
@@ -47,7 +55,10 @@ Task<> change_resources(Fault fault) {
   changed_pool.iops = pool.iops * draw_value(random, {1, 2, 4, 10, 200}) / 2;
   changed_pool.p99 = draw_value<Duration>(random, {pool.p99, pool.p99, 2ms, 1s});
   co_await set_target(fault.context, pool_id, changed_pool);
+  const bool has_limit = changed_pool.p99 == pool.p99;
+  if (has_limit) co_await set_volume_limit(fault.context, pool.name, 20);
   co_await fault.wait_for_end();
+  if (has_limit) co_await set_volume_limit(fault.context, pool.name, 0);
   co_await set_target(fault.context, pool_id, pool);
 }
 

@@ -8,6 +8,7 @@
 #include "base/export_name.h"
 #include "base/names.h"
 #include "base/quantity.h"
+#include "market/link_share.h"
 #include "market/write_cost_setting.h"
 #include "vhost/attachment.h"
 
@@ -125,6 +126,12 @@ Result<Value> parse_value(const Parameter& parameter, std::string_view text) {
       if (parameter.allows_zero && (stripped == "0" || parse_byte_rate(stripped).value_or(1) == 0))
         return Value{.text = stripped};
       return make_positive_value(stripped, parse_byte_rate(stripped));
+    case ValueType::kLinkRate: {
+      const Result<uint64_t> rate = parse_link_rate(stripped);
+      if (rate.ok() && *rate < market::kMinLinkRate)
+        return make_value_error(stripped, "is below " + format_link_rate(market::kMinLinkRate));
+      return make_positive_value(stripped, rate);
+    }
     case ValueType::kPercent: {
       const Result<uint32_t> percent = parse_percent(stripped);
       if (!percent.ok()) return percent.status();
@@ -157,6 +164,7 @@ std::string get_value_name(const Parameter& parameter) {
                                                             {ValueType::kPercent, "PERCENT"},
                                                             {ValueType::kSize, "SIZE"},
                                                             {ValueType::kByteRate, "RATE"},
+                                                            {ValueType::kLinkRate, "RATE"},
                                                             {ValueType::kDuration, "DURATION"},
                                                             {ValueType::kWriteCost, "FACTOR"}};
   return parameter.value_name.empty() ? kValueNames.at(parameter.type) : parameter.value_name;

@@ -19,7 +19,8 @@ struct LedgerOptions {
   Incarnation incarnation{};
   uint64_t capacity_bytes = 0;  // BlockStore::get_capacity_bytes().
   DeviceProfile profile;
-  double write_surcharge = 0;  // See shaper/write_cost.h.
+  double write_surcharge = 0;                       // See shaper/write_cost.h.
+  std::function<void(proto::Bid&)> set_link_share;  // Optional. See market/link_share.h.
 };
 
 // Every hook is optional.
@@ -103,6 +104,7 @@ class Ledger {
   store::MetadataStore& metadata_;
   shaper::Shaper& shaper_;
   Incarnation incarnation_;
+  std::function<void(proto::Bid&)> set_link_share_;
   LedgerHooks hooks_;
   // Held from the validation of a change until it is durable and applied.
   Mutex mutex_;

@@ -152,15 +152,18 @@ class DeadlineShaper final : public Shaper {
                       pool_queue.get_byte_count()));
     }
     TierQueue& tier_queue = tiers_[tier];
+    const bool is_urgent_repair = tier == kRepair && request.is_urgent;
     const PoolQueue::Entry entry{request.volume_id, request.byte_count, service_time};
     const Duration fair_tag = pool_queue.add_request(
-        entry, tier == kRepair && request.is_urgent ? service_time / kUrgentRepairWeight : service_time,
+        entry, is_urgent_repair ? service_time / kUrgentRepairWeight : service_time,
         tier_queue.virtual_time);
     const Duration tag = tier == kGranted ? get_deadline_tag(*pool, now) : fair_tag;
     tier_queue.service_time += service_time;
+    urgent_repair_count_ += is_urgent_repair;
     const absl::Cleanup uncount_request = [&] {
       pool_queue.remove_request(entry);
       tier_queue.service_time -= service_time;
+      urgent_repair_count_ -= is_urgent_repair;
     };
     Pool* granted_pool = is_tenant_class(request.io_class) && pool->share.iops > 0 ? pool.get() : nullptr;
     QueuedRequest queued{{}, tag, now, service_time, write_bytes, granted_pool, Condition(scheduler_), {}};
@@ -356,6 +359,12 @@ class DeadlineShaper final : public Shaper {
     for (const Tier tier : {kRepair, kAboveGrant, kBestEffort}) {
       if (tier > first_tier && is_starved(tier, now)) return tier;
     }
+    // Write-backs can saturate an oversold device, while standbys fill up with the writes that await an urgent repair.
+    if (first_tier == kMaintenance && urgent_repair_count_ > 0 && now >= next_repair_time_ &&
+        !tiers_[kRepair].requests.empty()) {
+      is_repair_turn_ = !is_repair_turn_;
+      if (is_repair_turn_) return kRepair;
+    }
     return first_tier;
   }
 
@@ -432,6 +441,8 @@ class DeadlineShaper final : public Shaper {
   TransferPacer send_pacer_{scheduler_};
   TransferPacer receive_pacer_{scheduler_};
   TimePoint next_repair_time_ = TimePoint::min();
+  size_t urgent_repair_count_ = 0;  // Queued requests.
+  bool is_repair_turn_ = false;     // Alternates between maintenance and urgent repair.
   // Queued requests share ownership, because a share may be removed while they wait.
   absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;
   std::shared_ptr<Pool> default_pool_ = std::make_shared<Pool>();

@@ -17,6 +17,7 @@
 #include "pool/manager/slo_recorder.h"
 #include "pool/manager/target_progress.h"
 #include "pool/manager/traffic_monitor.h"
+#include "pool/manager/usage_recorder.h"
 #include "pool/recovery.pb.h"
 #include "pool/snapshots/snapshot_manager.h"
 #include "pool/state/catalog_commands.h"
@@ -54,6 +55,9 @@ class Manager {
   ResponseTask<proto::DeletePoolRequest> handle_request(proto::DeletePoolRequest request);
   ResponseTask<proto::DeleteVolumeRequest> handle_request(proto::DeleteVolumeRequest request);
   ResponseTask<proto::ListAttachmentsRequest> handle_request(proto::ListAttachmentsRequest request);
+  ResponseTask<proto::GetUsageRequest> handle_request(proto::GetUsageRequest request) {
+    return usage_.get_usage(std::move(request));
+  }
   ResponseTask<proto::RelayTrafficRequest> handle_request(proto::RelayTrafficRequest request);
   ResponseTask<proto::ReportQuorumReturnRequest> handle_request(proto::ReportQuorumReturnRequest request);
   ResponseTask<proto::ResolveNamesRequest> handle_request(proto::ResolveNamesRequest request);
@@ -123,9 +127,9 @@ class Manager {
   Task<> record_latency_state();
   [[nodiscard]] bool has_inherited_latency_miss() const;
   // `age` is the time since the end of the report's interval. Only a current report counts in the status.
-  void count_report(const proto::ReportTrafficRequest& report, Duration age, uint32_t causes, bool is_current);
+  void count_report(const proto::ReportTrafficRequest& report, const std::string& gateway_name, Duration age, uint32_t causes, bool is_current);
   // Waits until the other gateways have reported how much of the budget they used in the same interval.
-  Task<> count_report_later(proto::ReportTrafficRequest report, uint32_t causes);
+  Task<> count_report_later(proto::ReportTrafficRequest report, std::string gateway_name, uint32_t causes);
   Task<> shift_grants();
   Task<> record_attachments();
   void update_silent_majority();
@@ -148,6 +152,7 @@ class Manager {
   Condition attachments_changed_{context_.server.runtime};
   TimePoint attachments_known_time_;  // By then, every gateway with an attachment has reported to this manager.
   SloRecorder slo_{context_.state.get_snapshot().slo()};
+  UsageRecorder usage_{context_};
   TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_silent_majority_ = false;
   bool has_unpolled_writes_ = false;

@@ -115,6 +115,8 @@ void ShareAllocator::exclude_requests_above_budget(TimePoint now, proto::ReportT
                                    std::min<uint64_t>(report.within_budget_count(), demand.within_budget_count()));
     report.set_late_count(report.late_count() - std::min<uint64_t>(report.late_count(), demand.late_count()));
   }
+  // The causes are not reported by volume, so those of the excluded requests remain beside any other late request.
+  if (report.late_count() == 0) report.clear_late_requests();
 }
 
 }  // namespace fedpool::pool

@@ -155,8 +155,7 @@ class DeadlineShaper final : public Shaper {
     const bool is_urgent_repair = tier == kRepair && request.is_urgent;
     const PoolQueue::Entry entry{request.volume_id, request.byte_count, service_time};
     const Duration fair_tag = pool_queue.add_request(
-        entry, is_urgent_repair ? service_time / kUrgentRepairWeight : service_time,
-        tier_queue.virtual_time);
+        entry, is_urgent_repair ? service_time / kUrgentRepairWeight : service_time, tier_queue.virtual_time);
     const Duration tag = tier == kGranted ? get_deadline_tag(*pool, now) : fair_tag;
     tier_queue.service_time += service_time;
     urgent_repair_count_ += is_urgent_repair;

@@ -127,7 +127,8 @@ class Manager {
   Task<> record_latency_state();
   [[nodiscard]] bool has_inherited_latency_miss() const;
   // `age` is the time since the end of the report's interval. Only a current report counts in the status.
-  void count_report(const proto::ReportTrafficRequest& report, const std::string& gateway_name, Duration age, uint32_t causes, bool is_current);
+  void count_report(const proto::ReportTrafficRequest& report, const std::string& gateway_name, Duration age,
+                    uint32_t causes, bool is_current);
   // Waits until the other gateways have reported how much of the budget they used in the same interval.
   Task<> count_report_later(proto::ReportTrafficRequest report, std::string gateway_name, uint32_t causes);
   Task<> shift_grants();

@@ -273,8 +273,8 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
     if (added == &report && report.late_count() > 0 && !shares_.is_only_session(now, report)) {
       tasks_.spawn(count_report_later(report, session.gateway_name(), causes));
     } else {
-      count_report(*added, session.gateway_name(), std::chrono::microseconds(std::min(added->age_us(), kMaxReportAgeUs)), causes,
-                   added == &report);
+      count_report(*added, session.gateway_name(),
+                   std::chrono::microseconds(std::min(added->age_us(), kMaxReportAgeUs)), causes, added == &report);
     }
   }
   // The predecessor's late requests are unknown, but would have counted together with these.
@@ -302,7 +302,8 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
   return response;
 }
 
-void Manager::count_report(const proto::ReportTrafficRequest& report, const std::string& gateway_name, Duration age, uint32_t causes, bool is_current) {
+void Manager::count_report(const proto::ReportTrafficRequest& report, const std::string& gateway_name, Duration age,
+                           uint32_t causes, bool is_current) {
   const proto::LateRequests late = name_late_sources(context_, report.late_requests(), gateway_name);
   slo_.add_report(report, context_.server.runtime.get_wall_time().time_since_epoch() - age, causes, late);
   if (is_current) traffic_.add_report(context_.get_time(), report, context_.state.get_shards().size(), late);
@@ -312,7 +313,8 @@ Task<> Manager::count_report_later(proto::ReportTrafficRequest report, std::stri
   const TimePoint arrival_time = context_.get_time();
   co_await sleep_for(context_.server.runtime, RateExcess::kReportLag);
   shares_.exclude_requests_above_budget(context_.get_time(), report);
-  count_report(report, gateway_name, context_.get_time() - arrival_time, report.late_count() + report.error_count() > 0 ? causes : 0,
+  count_report(report, gateway_name, context_.get_time() - arrival_time,
+               report.late_count() + report.error_count() > 0 ? causes : 0,
                /*is_current=*/true);
 }
 

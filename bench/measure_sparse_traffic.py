@@ -14,9 +14,7 @@ from harness.load import LoadProcess, Workload
 from harness.local_cluster import LocalCluster, run_local_cluster
 from harness.network import enter_network_namespace
 
-SERVER_COUNT = 24
 RACK_COUNT = 8
-POOL_COUNT = 8
 WARM_UP_S = 2
 
 
@@ -32,19 +30,20 @@ def read_counters(cluster: LocalCluster) -> Counter[str]:
     return counters
 
 
-def measure_binary(binary: Path, request_rate: float, duration_s: float) -> dict[str, float]:
+def measure_binary(binary: Path, arguments: argparse.Namespace) -> dict[str, float]:
     """Return the counters per request, and the highest p99 of a pool."""
+    request_rate, duration_s = arguments.request_rate, arguments.duration_s
     with (
-        run_local_cluster(binary, SERVER_COUNT, RACK_COUNT, "--encrypt-local-links") as cluster,
+        run_local_cluster(binary, arguments.server_count, RACK_COUNT, "--encrypt-local-links") as cluster,
         ExitStack() as cleanup,
     ):
         loads = []
-        for index in range(POOL_COUNT):
+        for index in range(arguments.pool_count):
             workload = Workload(
-                uri=cluster.create_volume(f"pool-{index}", "256MiB", iops=1000, p99="10ms"),
-                working_set_mib=16,
+                uri=cluster.create_volume(f"pool-{index}", "256MiB", iops=8000 // arguments.pool_count, p99="10ms"),
+                working_set_mib=max(1, 128 // arguments.pool_count),
                 duration_s=duration_s + 2 * WARM_UP_S,
-                request_rate=request_rate / POOL_COUNT,
+                request_rate=request_rate / arguments.pool_count,
                 p99_ms=10,
                 seed=index,
                 block_sizes=[[4096, 1]],
@@ -71,12 +70,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binaries", type=Path, nargs="+", help="run in turn; each needs nbd_load in its directory")
     parser.add_argument("--request-rate", type=float, default=2000)
+    parser.add_argument("--server-count", type=int, default=24)
+    parser.add_argument("--pool-count", type=int, default=8)
     parser.add_argument("--duration-s", type=float, default=8)
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     enter_network_namespace()
     for binary in arguments.binaries * arguments.repeats:
-        costs = measure_binary(binary.resolve(), arguments.request_rate, arguments.duration_s)
+        costs = measure_binary(binary.resolve(), arguments)
         print(binary, *(f"{name}={value:.2f}" for name, value in costs.items()), flush=True)
 
 

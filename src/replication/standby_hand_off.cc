@@ -12,8 +12,10 @@ namespace fedpool::replication {
 namespace {
 
 constexpr Duration kMaxHoldTime = 5min;
-// The last write to an idle shard stays above the watermark. So an attempt that leaves writes behind is repeated only
-// after a delay that doubles, or once the standby holds this much.
+// An attempt may cost a handshake with each replica. So the first one waits until the gateway has sent its deferred
+// watermark, and one that leaves writes behind is repeated after a delay that doubles, unless the standby holds
+// kMinPromptHandOffBytes.
+constexpr Duration kFirstAttemptDelay = 15s;
 constexpr uint64_t kMinPromptHandOffBytes = 128 * kKiB;
 constexpr Duration kMaxRetryDelay = 1min;
 
@@ -71,6 +73,7 @@ void StandbyHandOff::check_standby(Member& member) {
   if (!member.is_standby() || is_sync_pending(member.get_config()) || !has_writes(member) ||
       do_replicas_share_rack(*member.get_quorum())) {
     holding_since_ = TimePoint::max();
+    retry_time_ = member.get_context().runtime.get_time() + kFirstAttemptDelay;
   } else if (member.get_skipped_number() >= member.get_config().converged_number()) {
     member.request_sync();
   } else if (task_.is_empty() && is_attempt_due(member)) {

@@ -13,6 +13,8 @@ constexpr int kHandshakeRoundTripCount = 3;
 constexpr int kPingRoundTripCount = 8;
 constexpr Duration kMaxAnswerDelay = 20s;
 
+using LivenessTick = std::chrono::duration<int64_t, std::ratio<1, 20>>;
+
 Status make_message_size_error(size_t byte_count) {
   return absl::ResourceExhaustedError(
       fmt::format("a message of {} bytes exceeds the limit of {} bytes", byte_count, kMaxFramePayloadBytes));
@@ -74,6 +76,25 @@ void PeerLink::send_frame(ByteSpan header, Buffer payload) {
   write_frame(FrameType::kData, header, {}, std::move(payload));
 }
 
+void PeerLink::defer_frame(ByteSpan header, Duration max_delay) {
+  FEDPOOL_CHECK(header.size() <= kMaxFrameHeaderBytes, "header_bytes={}", header.size());
+  if (is_closed()) return;
+  const FramePrefix prefix{FrameType::kData, static_cast<uint32_t>(header.size()), 0};
+  deferred_frames_.append(to_text(get_object_bytes(prefix))).append(to_text(header));
+  if (max_delay <= Duration::zero()) return write_deferred_frames();
+  const TimePoint deadline = scheduler_.get_time() + max_delay;
+  if (deferral_timer_.is_pending() && deferral_deadline_ <= deadline) return;
+  deferral_deadline_ = deadline;
+  deferral_timer_.start_at(deadline);
+}
+
+void PeerLink::write_deferred_frames() {
+  deferral_timer_.cancel();
+  const std::string frames = std::exchange(deferred_frames_, {});
+  if (is_closed()) return;
+  stream_ ? stream_->write_copy(to_bytes(frames)) : queued_output_.push_copy(to_bytes(frames));
+}
+
 size_t PeerLink::get_pending_write_bytes() const {
   return stream_ ? stream_->get_pending_write_bytes() : queued_output_.size();
 }
@@ -82,6 +103,7 @@ void PeerLink::write_frame(FrameType type, ByteSpan header, ByteSpan payload_pre
   if (get_pending_write_bytes() > kMaxPendingWriteBytes)
     close(absl::StatusCode::kUnavailable, "the send queue is full");
   if (is_closed()) return;
+  if (!deferred_frames_.empty()) write_deferred_frames();
   const FramePrefix prefix{type, static_cast<uint32_t>(header.size()),
                            static_cast<uint32_t>(payload_prefix.size() + payload_suffix.size())};
   if (stream_) {
@@ -214,7 +236,9 @@ void PeerLink::record_answer_delay(Duration delay) {
 }
 
 void PeerLink::schedule_liveness_check() {
-  liveness_timer_.start_after(round_trip_.extend_delay(kPingInterval, kPingRoundTripCount));
+  const TimePoint deadline = scheduler_.get_time() + round_trip_.extend_delay(kPingInterval, kPingRoundTripCount);
+  // The checks of all links that are not silent share wake-ups.
+  liveness_timer_.start_at(ping_time_ ? deadline : std::chrono::ceil<LivenessTick>(deadline));
 }
 
 // Counts checks instead of elapsed time, so that a pause of this process does not close the link.
@@ -255,6 +279,7 @@ void PeerLink::release_resources() {
   tasks_.cancel_all();
   early_input_timer_.cancel();
   liveness_timer_.cancel();
+  deferral_timer_.cancel();
   stream_.reset();
   queued_output_.clear();
   input_.clear();

@@ -45,6 +45,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   void shut_down();
 
   void send_frame(ByteSpan header, Buffer payload) override;
+  void defer_frame(ByteSpan header, Duration max_delay) override;
   [[nodiscard]] bool is_closed() const override { return !close_error_.ok(); }
   [[nodiscard]] size_t get_pending_write_bytes() const override;
   void abort_connection() override { close(absl::StatusCode::kUnavailable, "the send queue was discarded"); }
@@ -86,6 +87,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   Task<> establish(Duration delay, Task<Result<AuthenticatedStream>> connection);
   // The payload is a copy of `payload_prefix`, followed by `payload_suffix`.
   void write_frame(FrameType type, ByteSpan header = {}, ByteSpan payload_prefix = {}, Buffer payload_suffix = {});
+  void write_deferred_frames();
   void handle_data(Buffer data) override;
   void handle_close(Status status) override;
   void dispatch_frame(const LinkPtr& self, Frame frame);
@@ -113,6 +115,9 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   ByteQueue queued_output_;         // Used while connecting.
   ByteQueue input_;
   Status close_error_;
+  std::string deferred_frames_;
+  TimePoint deferral_deadline_;
+  Timer deferral_timer_{scheduler_, [this] { write_deferred_frames(); }};
 
   uint64_t last_call_id_ = 0;
   absl::btree_map<uint64_t, PendingCall*> pending_calls_;

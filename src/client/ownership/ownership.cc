@@ -7,10 +7,13 @@
 namespace fedpool::client {
 namespace {
 
-// Members retain what a write has replaced until they get a later watermark. It is sent this long after a write, or at
-// once after this many blocks.
+// Members retain what a write has replaced until they get a later watermark. It is queued about this long after a write,
+// or sent at once after this many blocks.
 constexpr Duration kWatermarkDelay = 100ms;
 constexpr uint64_t kMinReleasedBlockCount = 256;
+// The watermark of one block waits this long for another frame on its link, and that of n blocks 1/n as long. A packet
+// of its own costs a member as much as a request. See journal/sparse-traffic.md.
+constexpr Duration kMaxBlockDeferral = 10s;
 
 uint64_t choose_epoch(const ShardRoute& route, uint64_t highest_epoch) {
   const uint64_t epoch = std::max(highest_epoch, replication::get_base_epoch(route.get_config().number()));
@@ -65,17 +68,18 @@ void Ownership::release_epoch() {
     state_.commit_state.advance_watermark(replication::get_epoch_end(epoch_));
   }
   unreleased_members_.reset();
+  deferred_members_.reset();
   end_epoch();
-  send_release(route_->get_all(), /*probe_flags=*/0);
+  send_release(route_->get_all(), /*probe_flags=*/0, /*max_delay=*/0s);
 }
 
-void Ownership::send_release(MemberSet members, uint16_t probe_flags) const {
+void Ownership::send_release(MemberSet members, uint16_t probe_flags, Duration max_delay) const {
   replication::RequestHeader header = make_header(replication::FrameType::kRelease);
   header.probe_flags = probe_flags;
   for (const size_t index : MemberIndices(members)) {
     header.grant_id = route_->get_grant_id(index);
     header.watermark = get_watermark(index);
-    replication::send_request(route_->get_channel(index).get_link(), header);
+    route_->get_channel(index).get_link().defer_frame(get_object_bytes(header), max_delay);
   }
 }
 
@@ -168,20 +172,29 @@ void Ownership::commit_write(UncommittedWrite& write) {
 void Ownership::schedule_watermark(MemberSet members, uint64_t block_count) {
   unreleased_members_ |= members;
   unreleased_block_count_ += block_count;
+  is_watermark_urgent_ |= block_count == 0;
   if (unreleased_block_count_ >= kMinReleasedBlockCount && is_tail_empty()) {
     send_watermark();
   } else if (!watermark_timer_.is_pending()) {
-    watermark_timer_.start_after(kWatermarkDelay);
+    watermark_timer_.start_at(get_runtime().get_next_tick(kWatermarkDelay));
   }
 }
 
-void Ownership::send_watermark() {
+void Ownership::handle_watermark_timeout() {
+  const bool is_urgent = is_watermark_urgent_ || unreleased_block_count_ == 0;
+  send_watermark(is_urgent ? 0s : kMaxBlockDeferral / static_cast<int64_t>(unreleased_block_count_));
+}
+
+void Ownership::send_watermark(Duration max_delay) {
   if (!is_settled_) return;
-  send_release(unreleased_members_, replication::RequestHeader::kIdle);
+  deferred_members_ |= unreleased_members_;
+  send_release(max_delay > 0s ? unreleased_members_ : std::exchange(deferred_members_, {}),
+               replication::RequestHeader::kIdle, max_delay);
   // The watermark has not passed the committed writes above an uncommitted one.
   if (!is_tail_empty()) return;
   unreleased_members_.reset();
   unreleased_block_count_ = 0;
+  is_watermark_urgent_ = false;
 }
 
 bool Ownership::is_readable(Version version) const {

@@ -159,9 +159,10 @@ class Ownership : private RouteListener {
   [[nodiscard]] uint64_t get_write_count() const { return last_sequence_; }
   void mark_readable(UncommittedWrite& write);
   void commit_write(UncommittedWrite& write);
-  // Call after commit_write(). Unless a further write carries the watermark, it is soon sent to `members`.
+  // Call after commit_write(). Unless a further write carries the watermark, it is sent to `members`: the sooner, the
+  // larger `block_count` is, and without deferral if that is 0.
   void schedule_watermark(MemberSet members, uint64_t block_count);
-  void send_watermark();
+  void send_watermark(Duration max_delay = 0s);
   // Whether a read may return `version`, which is of this epoch or settled.
   [[nodiscard]] bool is_readable(Version version) const;
   Condition& get_readable_condition() { return became_readable_; }
@@ -177,7 +178,8 @@ class Ownership : private RouteListener {
   // Whether the watermark has passed every write.
   [[nodiscard]] bool is_tail_empty() const { return is_settled_ && !is_tail_held_ && uncommitted_writes_.empty(); }
   void advance_watermark();
-  void send_release(MemberSet members, uint16_t probe_flags) const;
+  void send_release(MemberSet members, uint16_t probe_flags, Duration max_delay) const;
+  void handle_watermark_timeout();
   void record_committed_versions();
 
   OwnerState& state_;
@@ -202,7 +204,9 @@ class Ownership : private RouteListener {
   // What was written since send_watermark().
   uint64_t unreleased_block_count_ = 0;
   MemberSet unreleased_members_;
-  Timer watermark_timer_{get_runtime(), [this] { send_watermark(); }};
+  bool is_watermark_urgent_ = false;
+  MemberSet deferred_members_;  // Whose links may still hold a watermark.
+  Timer watermark_timer_{get_runtime(), [this] { handle_watermark_timeout(); }};
   IntrusiveList<UncommittedWrite> uncommitted_writes_;
   IntrusiveList<EpochWaiter> waiters_;
   Wakeup became_readable_{*this};

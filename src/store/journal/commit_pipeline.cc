@@ -111,6 +111,8 @@ void CommitPipeline::expedite_changes() {
 
 bool CommitPipeline::defer_release(const ReleaseRecord& record) {
   if (!state_.index.get_object(record.object_id).undo_log.get_entries(record.versions).empty()) {
+    // A release often arrives together with a read, which must not wait for a tail of its own.
+    if (!confirmation_timer_.is_pending()) confirmation_deadline_ = scheduler_.get_time() + kConfirmationDelay;
     deferred_releases_.push_back(record);
     commit_timer_.post();
   }

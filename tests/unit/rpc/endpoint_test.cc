@@ -352,6 +352,33 @@ TEST_P(EndpointTest, ClosesAnIdleLinkOnlyWhenItIsUnreferenced) {
   EXPECT_EQ(server_recorder.close_count, 1);
 }
 
+TEST_P(EndpointTest, DeferredFrameWaitsForTheNextFrameOrTheEarliestDeadline) {
+  const LinkPtr link = client->get_link(kServerAddress);
+  link->defer_frame(to_bytes("a"), 10s);
+  simulation.advance_time(9s);
+  EXPECT_THAT(server_recorder.frames, testing::IsEmpty());
+  link->send_frame(to_bytes("b"), {});
+  link->defer_frame(to_bytes("c"), 10s);
+  link->defer_frame(to_bytes("d"), 2s);
+  link->defer_frame(to_bytes("e"), 10s);
+  simulation.advance_time(1500ms);
+  EXPECT_THAT(server_recorder.frames, testing::ElementsAre("a", "b"));
+  simulation.advance_time(1s);
+  EXPECT_THAT(server_recorder.frames, testing::ElementsAre("a", "b", "c", "d", "e"));
+}
+
+TEST_P(EndpointTest, DeferredFrameAwaitsNoAnswer) {
+  const LinkPtr link = client->get_link(kServerAddress);
+  ASSERT_OK(call_server());
+  server_process.pause();
+  link->defer_frame(to_bytes("a"), 0s);
+  simulation.advance_time(3 * PeerLink::kSilenceTimeout);
+  EXPECT_FALSE(link->is_closed());
+  server_process.resume();
+  simulation.advance_time(1s);
+  EXPECT_THAT(server_recorder.frames, testing::ElementsAre("a"));
+}
+
 TEST_P(EndpointTest, LinkOutlivesItsEndpoint) {
   const LinkPtr link = client->get_link(kServerAddress);
   client.reset();

@@ -12,10 +12,8 @@ namespace fedpool::replication {
 namespace {
 
 constexpr Duration kMaxHoldTime = 5min;
-// An attempt may cost a handshake with each replica. So the first one waits until the gateway has sent its deferred
-// watermark, and one that leaves writes behind is repeated after a delay that doubles, unless the standby holds
-// kMinPromptHandOffBytes.
-constexpr Duration kFirstAttemptDelay = 15s;
+// The last write to an idle shard stays above the watermark. So an attempt that leaves writes behind is repeated only
+// after a delay that doubles, or once the standby holds this much.
 constexpr uint64_t kMinPromptHandOffBytes = 128 * kKiB;
 constexpr Duration kMaxRetryDelay = 1min;
 
@@ -73,7 +71,6 @@ void StandbyHandOff::check_standby(Member& member) {
   if (!member.is_standby() || is_sync_pending(member.get_config()) || !has_writes(member) ||
       do_replicas_share_rack(*member.get_quorum())) {
     holding_since_ = TimePoint::max();
-    retry_time_ = member.get_context().runtime.get_time() + kFirstAttemptDelay;
   } else if (member.get_skipped_number() >= member.get_config().converged_number()) {
     member.request_sync();
   } else if (task_.is_empty() && is_attempt_due(member)) {
@@ -83,7 +80,8 @@ void StandbyHandOff::check_standby(Member& member) {
 
 bool StandbyHandOff::is_attempt_due(const Member& member) const {
   const MemberContext& context = member.get_context();
-  return context.runtime.get_time() >= retry_time_ ||
+  // An overload causes hedges, and an attempt may cost a handshake with each replica.
+  return (context.runtime.get_time() >= retry_time_ && !context.endpoint.get_round_trip().is_overloaded()) ||
          context.store.get_used_bytes(member.get_grant_id()) >= kMinPromptHandOffBytes || needs_hand_off(member);
 }
 

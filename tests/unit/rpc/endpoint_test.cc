@@ -358,6 +358,7 @@ TEST_P(EndpointTest, DeferredFrameWaitsForTheNextFrameOrTheEarliestDeadline) {
   simulation.advance_time(9s);
   EXPECT_THAT(server_recorder.frames, testing::IsEmpty());
   link->send_frame(to_bytes("b"), {});
+  ASSERT_OK(call_server());
   link->defer_frame(to_bytes("c"), 10s);
   link->defer_frame(to_bytes("d"), 2s);
   link->defer_frame(to_bytes("e"), 10s);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "pool/reconciler/shard_availability.h"
 #include "pool/recovery/pool_rebuild.h"
 #include "rpc/method_set.h"
 #include "runtime/scoped_call.h"
@@ -21,10 +22,12 @@ bool has_old_disk(const proto::ShardRecord& shard) {
 }
 
 bool is_pool_intact(const PoolVoter& voter) {
-  return voter.get_manager() != nullptr && !voter.needs_recovery() &&
-         std::ranges::all_of(voter.get_manager()->get_observations().members | std::views::values,
-                             &MemberView::is_reachable) &&
-         std::ranges::none_of(voter.get_state().get_shards(), has_old_disk);
+  if (voter.get_manager() == nullptr || voter.needs_recovery()) return false;
+  const Observations& observations = voter.get_manager()->get_observations();
+  return std::ranges::all_of(observations.members | std::views::values, &MemberView::is_reachable) &&
+         std::ranges::none_of(voter.get_state().get_shards(), [&](const proto::ShardRecord& shard) {
+           return has_old_disk(shard) || needs_loss_acceptance(replication::ShardQuorum(shard.config()), observations);
+         });
 }
 
 }  // namespace

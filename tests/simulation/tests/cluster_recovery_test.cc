@@ -80,6 +80,16 @@ TEST_F(TwoLostRacks, OneRunRecoversEverythingAlsoAfterAReboot) {
   EXPECT_EQ(cluster_.plan_recovery().value().plan_id(), 0);
 }
 
+TEST_F(TwoLostRacks, RebootOfTheOnlyReplicaAfterTheRecoveryGetsAnotherPlan) {
+  ASSERT_OK(cluster_.recover());
+  cluster_.advance_time(10s);
+  reboot_server(cluster_.get_server("server-0"));
+  cluster_.advance_time(20s);
+  EXPECT_EQ(cluster_.plan_recovery().value().pools_size(), 2);
+  ASSERT_OK(cluster_.recover());
+  for (const PoolId pool_id : {first_id_, second_id_}) EXPECT_EQ(read_block(pool_id), make_block(7));
+}
+
 TEST_F(TwoLostRacks, PlanOfOnePoolLeavesTheOtherAlone) {
   const proto::RecoveryPlan plan = cluster_.plan_recovery("db").value();
   EXPECT_THAT(cluster_.confirm_recovery(plan), has_error(StatusCode::kFailedPrecondition, "does not match"));

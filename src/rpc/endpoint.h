@@ -61,7 +61,8 @@ class Link {
 
   // Queues a one-way data frame; copies `header` but not `payload`. Frames arrive in order until the link closes.
   virtual void send_frame(ByteSpan header, Buffer payload) = 0;
-  // Queues a data frame that gets no answer. It shares the packet of the next other frame, or is sent after `max_delay`.
+  // Queues a data frame that gets no answer. It shares the packet of the next other frame, or is sent after
+  // `max_delay`.
   virtual void defer_frame(ByteSpan header, Duration max_delay) = 0;
   // False while connecting.
   [[nodiscard]] virtual bool is_closed() const = 0;

@@ -7,8 +7,8 @@
 namespace fedpool::client {
 namespace {
 
-// Members retain what a write has replaced until they get a later watermark. It is queued about this long after a write,
-// or sent at once after this many blocks.
+// Members retain what a write has replaced until they get a later watermark. It is queued about this long after a
+// write, or sent at once after this many blocks.
 constexpr Duration kWatermarkDelay = 100ms;
 constexpr uint64_t kMinReleasedBlockCount = 256;
 // The watermark of one block waits this long for another frame on its link, and that of n blocks 1/n as long. A packet
@@ -79,7 +79,9 @@ void Ownership::send_release(MemberSet members, uint16_t probe_flags, Duration m
   for (const size_t index : MemberIndices(members)) {
     header.grant_id = route_->get_grant_id(index);
     header.watermark = get_watermark(index);
-    route_->get_channel(index).get_link().defer_frame(get_object_bytes(header), max_delay);
+    // A standby would repeat its hand-off until it has the watermark.
+    route_->get_channel(index).get_link().defer_frame(get_object_bytes(header),
+                                                      route_->get_standbys()[index] ? 0s : max_delay);
   }
 }
 

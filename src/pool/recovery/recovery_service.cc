@@ -26,6 +26,7 @@ bool is_pool_intact(const PoolVoter& voter) {
   const Observations& observations = voter.get_manager()->get_observations();
   return std::ranges::all_of(observations.members | std::views::values, &MemberView::is_reachable) &&
          std::ranges::none_of(voter.get_state().get_shards(), [&](const proto::ShardRecord& shard) {
+           if (shard.config().number() == 0) return false;
            return has_old_disk(shard) || needs_loss_acceptance(replication::ShardQuorum(shard.config()), observations);
          });
 }

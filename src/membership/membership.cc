@@ -64,6 +64,12 @@ class GossipMembership final : public Membership, private FleetView::Observer {
 
   std::vector<ServerRecord> list_known_servers() const override { return list_newest_identities(view_); }
 
+  void visit_rack_peers(absl::FunctionRef<void(const ServerRecord&)> visit) const override {
+    for (const auto& [server_id, record] : view_.get_own_rack().records) {
+      if (server_id != view_.get_own_id() && record.liveness() != ServerRecord::DOWN) visit(record);
+    }
+  }
+
   std::optional<ServerRecord> find_server(ServerId server_id) const override {
     return look_up_server(view_, server_id);
   }

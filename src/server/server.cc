@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "directory/directory_client.h"
 #include "directory/directory_service.h"
+#include "market/link_share.h"
 #include "market/market_service.h"
 #include "pool/pool_service.h"
 #include "pool/recovery/recovery_service.h"
@@ -166,6 +167,7 @@ class StorageServer final : public Server {
                                                                   .encrypts_local_links = options_.encrypts_local_links,
                                                                   .uses_unix_links = options_.uses_unix_links,
                                                                   .access_policy = &access_policy_,
+                                                                  .link = options_.link,
                                                                   .version = options_.version});
     FEDPOOL_RETURN_IF_ERROR(endpoint.status());
     endpoint_ = *std::move(endpoint);
@@ -183,7 +185,12 @@ class StorageServer final : public Server {
                                           .incarnation = incarnation_,
                                           .capacity_bytes = store_->get_capacity_bytes(),
                                           .profile = options_.profile,
-                                          .write_surcharge = write_surcharge});
+                                          .write_surcharge = write_surcharge,
+                                          .set_link_share = [this](proto::Bid& bid) {
+                                            if (membership_)
+                                              market::set_link_share(bid, get_link_rates(), options_.host,
+                                                                     *membership_);
+                                          }});
     return absl::OkStatus();
   }
 
@@ -288,6 +295,10 @@ class StorageServer final : public Server {
     return voter != nullptr ? voter->get_state().get_header().name() : fmt::format("{:016x}", to_number(pool_id));
   }
 
+  [[nodiscard]] market::LinkRates get_link_rates() const {
+    return {.host = options_.link.bytes_per_second, .rack = options_.rack_link_bytes_per_second};
+  }
+
   [[nodiscard]] proto::ServerOffer make_offer() const {
     const proto::Bid& bid = ledger_->get_totals();
     proto::ServerOffer offer;
@@ -303,6 +314,8 @@ class StorageServer final : public Server {
     offer.set_granted_capacity_bytes(bid.granted_bytes());
     offer.set_granted_iops(static_cast<uint64_t>(std::ceil(bid.granted_iops())));
     offer.set_write_surcharge(bid.write_surcharge());
+    offer.set_link_rate(static_cast<uint64_t>(options_.link.bytes_per_second));
+    if (get_link_rates().is_declared()) offer.set_granted_link_rate(static_cast<uint64_t>(bid.granted_link_rate()));
     offer.set_has_log_device(options_.log_device != nullptr);
     offer.set_latency_us(bid.device_latency_us());
     if (reviewed_keys_.size() > 1) {

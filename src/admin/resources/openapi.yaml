@@ -597,6 +597,8 @@ components:
         granted: {$ref: "#/components/schemas/Resources"}
         used_bytes: {type: integer, format: int64}
         write_cost: {type: number, description: "Granted IOPS per write of 16 KiB. A server with 1 oversells."}
+        link_bytes_per_second: {type: integer, nullable: true, description: "The --link-rate of its host."}
+        granted_link_bytes_per_second: {type: integer, description: "This server's part. 0 without a declared link."}
         latency_ms: {type: number}
         scrub_percent: {type: integer, description: "Progress of the running scrub pass."}
         scrub_completion_time_s: {type: integer, format: int64, nullable: true, description: "Of the last pass; Unix time."}

@@ -9,6 +9,7 @@
 #include "client/transport/delay_prober.h"
 #include "client/transport/peer_channel.h"
 #include "replication/wire.h"
+#include "rpc/link_shaper.h"
 #include "runtime/runtime.h"
 #include "traffic/pool_budget.h"
 #include "traffic/stage_totals.h"
@@ -46,6 +47,7 @@ class FrameRouter : private rpc::FrameHandler {
   [[nodiscard]] const Scheduler& get_scheduler() const { return scheduler_; }
   DelayProber& get_delay_prober() { return delay_prober_; }
   [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return endpoint_.get_round_trip(); }
+  [[nodiscard]] rpc::HostLink* get_host_link() const { return host_link_; }
   // The channel closes some time after its last reference is dropped. The router must outlive it.
   std::shared_ptr<PeerChannel> get_channel(const Address& address);
 
@@ -71,6 +73,7 @@ class FrameRouter : private rpc::FrameHandler {
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;
+  rpc::HostLink* host_link_ = endpoint_.get_host_link();  // Null without a declared link rate.
   DelayProber delay_prober_{scheduler_};
   PeerChannel::LinkIndex link_index_;
   absl::flat_hash_map<Address, std::weak_ptr<PeerChannel>> channels_;

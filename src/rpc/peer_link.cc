@@ -95,7 +95,9 @@ void PeerLink::write_deferred_frames() {
   deferral_timer_.cancel();
   const std::string frames = std::exchange(deferred_frames_, {});
   if (is_closed()) return;
-  stream_ ? stream_->write_copy(to_bytes(frames)) : queued_output_.push_copy(to_bytes(frames));
+  if (!stream_) return queued_output_.push_copy(to_bytes(frames));
+  if (host_link_ != nullptr) host_link_->outgoing.record_frame(frames.size());
+  stream_->write_copy(to_bytes(frames));
 }
 
 size_t PeerLink::get_pending_write_bytes() const {

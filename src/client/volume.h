@@ -80,6 +80,10 @@ class Volume {
   // Returns once the manager knows of the added connections, or an attempt to tell it has failed.
   virtual Task<> wait_for_attachment_report() { co_return; }
 
+  // Call right after a successful read or write that continues a client's request, so that the usage counts both as
+  // one.
+  virtual void join_request_part(bool /*is_write*/) {}
+
   // May grow when the volume is opened again.
   [[nodiscard]] virtual uint64_t get_size_bytes() const = 0;
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t length) = 0;
@@ -151,6 +155,8 @@ class VolumeCatalog {
   virtual Task<Result<std::shared_ptr<Snapshot>>> open_snapshot(ExportName /*name*/, std::string /*snapshot_name*/) {
     co_return absl::NotFoundError("this catalog has no snapshots");
   }
+  // Returns once the pools have recorded the usage of the volumes, or after two seconds without progress.
+  virtual Task<> flush_usage() { co_return; }
   virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
   // Returns the export names without "POOL/". With `pool_id`, fails with kNotFound if the name belongs to another pool.
   virtual Task<Result<std::vector<std::string>>> list_volumes(std::string pool_name, std::optional<PoolId> pool_id) = 0;

@@ -114,7 +114,8 @@ ResponseTask<proto::CreatePoolRequest> create_pool(const ServerContext& server, 
   rpc::RetryPolicy retry = server.make_retry_policy(rpc::Priority::kForeground);
   while (true) {
     // A pool with this name may come from an earlier attempt of this request, or may be about to disappear.
-    const Result<proto::PoolRef> existing = co_await server.directory.find_pool(request.name());
+    Result<proto::PoolRef> existing = absl::NotFoundError("a dry run takes no name");
+    if (!request.is_dry_run()) existing = co_await server.directory.find_pool(request.name());
     CreationResult result = existing.ok() ? absl::UnknownError("") : existing.status();
     if (existing.ok()) {
       result = co_await wait_for_creation(server, PoolId{existing->pool_id()},

@@ -196,6 +196,9 @@ Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, uint64_t par
       co_await sleep_for(runtime_, kRetryDelay);
     }
     if (!is_copied || !status.ok()) request.status = VIRTIO_BLK_S_IOERR;
+    if (is_copied && status.ok() && !has_failed_ && offset != request.offset &&
+        (request.operation == Operation::kRead || !data.empty()))
+      volume_->join_request_part(request.operation == Operation::kWrite);
     offset += length;
     // A part may complete at once, and must not keep the event loop from the other volumes.
     if (offset < end) co_await sleep_for(runtime_, 1us);

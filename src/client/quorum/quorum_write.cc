@@ -126,8 +126,9 @@ bool QuorumWrite::finish_write(Status status) {
 
 bool QuorumWrite::commit_write() {
   ownership_.commit_write(uncommitted_);
+  const BlockRange blocks = requests_.get_header().blocks;
   ownership_.schedule_watermark(requests_.get_succeeded() | requests_.get_pending(),
-                                requests_.get_header().blocks.size());
+                                blocks == replication::kControlBlock ? 0 : blocks.size());
   return true;
 }
 

@@ -88,7 +88,7 @@ else()
     nbd.no_grace_period nbd.endless_grace_period)
   set(SNAPSHOT_BUGS
       commit_unanswered_link cut_at_control_write cut_shard_by_shard drop_seals_before_history handover_ignores_queue
-      merge_overwrites_entry preserve_for_hidden_cut preserve_no_rewrite preserve_only_rewrites preserve_zeros_as_hole
+      keep_preserved_blocks merge_overwrites_entry preserve_for_hidden_cut preserve_no_rewrite preserve_only_rewrites preserve_zeros_as_hole
       prior_version_from_one_reply read_live_without_entry read_newest_version read_without_agreement
       read_without_validation read_without_version_check reuse_uncleared_slot rewrite_ignores_kind skip_slot_probe
       watermark_passes_queue)

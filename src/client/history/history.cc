@@ -112,9 +112,15 @@ void History::preserve_write(std::unique_ptr<QueuedWrite> write, std::optional<E
   const auto is_preserved = [this](const Extent& extent) { return extent.version >= get_target().cut; };
   if (exclusive_count_ == 0 && prior_extents && !control_.list_write_cuts().empty() &&
       std::ranges::all_of(*prior_extents, is_preserved)) {
-    return ownership_->release_watermark(write->hold_);
+    return release_write(*write);
   }
   tasks_.spawn(run_write_task(std::move(write), std::move(prior_extents)));
+}
+
+void History::release_write(QueuedWrite& write) {
+  // The entry may be that of an earlier write in the queue. Its hold also keeps the watermark below the later ones.
+  preserved_blocks_.insert(write.blocks_);
+  ownership_->release_watermark(write.hold_);
 }
 
 SlotWriter::Target History::get_target() const {
@@ -139,7 +145,7 @@ Task<> History::run_write_task(std::unique_ptr<QueuedWrite> write, std::optional
     if (!(co_await write->turn_.wait()).ok()) co_return;
     if (!co_await repeat_until_success([&] { return preserve_range(write->blocks_); })) co_return;
   }
-  ownership_->release_watermark(write->hold_);
+  release_write(*write);
 }
 
 Task<> History::run_tail_task(ExtentList tail) {
@@ -178,6 +184,7 @@ Task<Status> History::load_control() {
 Task<Status> History::write_control(ControlBlock control) {
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await writer_.write_blocks(kControlBlock, EntryKind::kData, Buffer::copy_from(control.encode())));
+  if (control != control_ && !FEDPOOL_PLANTED_BUG("snapshot.keep_preserved_blocks")) preserved_blocks_.clear();
   control_ = std::move(control);
   co_return absl::OkStatus();
 }

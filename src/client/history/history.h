@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/task_scope.h"
+#include "client/history/block_set.h"
 #include "client/history/slot_writer.h"
 
 namespace fedpool::client {
@@ -55,8 +56,10 @@ class History {
   // For any other, call this first. Reads the control block, preserves `tail`, and calls Ownership::release_tail().
   void resume_history(ExtentList tail);
 
-  // Whether a tenant write must be queued.
-  [[nodiscard]] bool is_active() const { return !queue_.empty() || !control_.list_write_cuts().empty(); }
+  // Whether a tenant write of `blocks` must be queued.
+  [[nodiscard]] bool must_queue(BlockRange blocks) const {
+    return exclusive_count_ > 0 || (!control_.list_write_cuts().empty() && !preserved_blocks_.contains(blocks));
+  }
   // Whether the queue is not empty, and can make progress.
   [[nodiscard]] bool is_busy() const;
   // Whether a further write could exceed the allowance of a replica.
@@ -77,6 +80,7 @@ class History {
   SlotWriter& get_writer() { return writer_; }
 
  private:
+  void release_write(QueuedWrite& write);
   Task<> run_tail_task(ExtentList tail);
   Task<> run_write_task(std::unique_ptr<QueuedWrite> write, std::optional<ExtentList> prior_extents);
   // Repeats `operation` until it succeeds or the epoch ends, and returns whether it has succeeded.
@@ -96,6 +100,7 @@ class History {
   Condition& became_idle_;
   SlotWriter writer_;
   replication::ControlBlock control_;
+  BlockSet preserved_blocks_;  // Some of those for which a later write needs no entry, until the cuts change.
   IntrusiveList<Turn> queue_;
   size_t exclusive_count_ = 0;
   bool is_draining_ = false;

@@ -34,10 +34,8 @@ class EpochController {
 
   Settlement& get_settlement() { return settlement_; }
   [[nodiscard]] VolumeId get_volume_id() const { return state_.volume_id; }
-  // Returns null unless the epoch has a history that must queue the writes. The result is valid during an admission.
-  [[nodiscard]] History* find_active_history() const {
-    return history_ && history_->is_active() ? history_.get() : nullptr;
-  }
+  // Returns null unless the epoch has a history. The result is valid during an admission.
+  [[nodiscard]] History* find_history() const { return history_.get(); }
   // Requires an admission.
   History& open_history();
   // As far as the epochs so far have shown.

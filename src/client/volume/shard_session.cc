@@ -255,9 +255,12 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     attempt_ownership = admission->ownership;
     sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
-    History* const history = epochs_.find_active_history();
-    auto queued_write = history != nullptr ? std::make_unique<History::QueuedWrite>(*history, sent.blocks) : nullptr;
-    if (queued_write) attempt->request_prior_extents();
+    History* const history = epochs_.find_history();
+    std::unique_ptr<History::QueuedWrite> queued_write;
+    if (history != nullptr && history->must_queue(sent.blocks)) {
+      queued_write = std::make_unique<History::QueuedWrite>(*history, sent.blocks);
+      attempt->request_prior_extents();
+    }
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     const TimePoint send_time = gateway.runtime.get_time();
     const ScopedIncrement sent_write = count_sent_write();
@@ -355,7 +358,7 @@ Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
 }
 
 bool ShardSession::lacks_snapshot_space() const {
-  const History* history = epochs_.find_active_history();
+  const History* history = epochs_.find_history();
   return history != nullptr && history->lacks_space();
 }
 

@@ -7,7 +7,10 @@ namespace {
 
 constexpr std::string_view kCursorKey = "replication/scrub";
 constexpr Duration kPersistInterval = 1min;
-constexpr Duration kPassInterval = 10s;
+// After a pass, a server pauses this many times as long, so that one with little data does not read it continuously.
+constexpr int kPassPauseFactor = 10;
+constexpr Duration kMinPassPause = 10s;
+constexpr Duration kMaxPassPause = 1h;
 // The remainder of kScrubPeriod absorbs busy times and restarts.
 constexpr Duration kPlannedPassDuration = kScrubPeriod * 6 / 7;
 // A server that is ahead of that plan pauses this many times as long as each read took.
@@ -38,13 +41,15 @@ void Scrubber::update_progress() {
 
 Task<> Scrubber::run_passes() {
   Runtime& runtime = context_.runtime;
-  while (true) {
-    co_await sleep_for(runtime, runtime.get_random().add_jitter(kPassInterval));
+  for (Duration pause = kMinPassPause;;) {
+    co_await sleep_for(runtime, runtime.get_random().add_jitter(pause));
+    const TimePoint start_time = runtime.get_time();
     for (const GrantId grant_id : context_.store.list_grants()) {
       for (const VolumeId volume_id : context_.store.list_volumes(grant_id)) {
         co_await scrub_object({grant_id, volume_id});
       }
     }
+    pause = std::clamp(kPassPauseFactor * (runtime.get_time() - start_time), kMinPassPause, kMaxPassPause);
     cursor_.Clear();
     cursor_.set_completion_time_s(runtime.get_wall_time().time_since_epoch() / 1s);
   }

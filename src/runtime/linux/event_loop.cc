@@ -12,6 +12,8 @@ namespace {
 
 // A loop that has waited this long without input counts as idle.
 constexpr Duration kIdleTime = 10ms;
+// With sparse traffic the loop is idle after every request, and the next one would allocate everything again.
+constexpr Duration kMinCacheReleaseInterval = 2s;
 // The loop polls until a nearer deadline, because stopping and waking the CPU would take longer than that.
 constexpr Duration kMinSleepTime = 20us;
 // A send takes as long as handling several requests. So an iteration sends only on the streams that have waited
@@ -77,7 +79,10 @@ TimePoint EventLoop::wait_for_events() {
   const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(), event_storage_.size(), &timeout, nullptr);
   FEDPOOL_CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2 (Linux 5.11) failed: {}", std::strerror(errno));
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
-  if (event_count == 0 && deadline - now >= kIdleTime) release_memory_cache();
+  if (event_count == 0 && deadline - now >= kIdleTime && deadline >= next_cache_release_time_) {
+    next_cache_release_time_ = deadline + kMinCacheReleaseInterval;
+    release_memory_cache();
+  }
   return event_count == 0 ? deadline : now;
 }
 

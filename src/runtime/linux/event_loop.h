@@ -105,6 +105,7 @@ class EventLoop : public LinuxRuntime {
   uint32_t max_time_uses_ = 1;
   mutable uint32_t remaining_time_uses_ = 0;
   mutable TimePoint cached_time_;
+  TimePoint next_cache_release_time_ = TimePoint::min();
   FileDescriptor epoll_;
   PollingPolicy polling_policy_;
   StepMeter step_meter_;

@@ -8,8 +8,9 @@ namespace fedpool {
 namespace {
 
 constexpr Duration kWindow = 1min;
-// Reading the CPU time takes a system call, so short steps share one. This bounds the overestimate of a step.
-constexpr Duration kSampleInterval = 200us;
+// Reading the CPU time takes a system call, so short steps share one. These bound the overestimate of a step.
+constexpr Duration kMaxUnsampledTime = 500us;
+constexpr int kMaxUnsampledStepCount = 128;
 
 Duration read_thread_cpu_time() {
   timespec time{};
@@ -30,8 +31,10 @@ void StepMeter::record_step(TimePoint start_time, TimePoint end_time) {
   }
   const Duration elapsed_time = end_time - start_time;
   window_.elapsed_time = std::max(window_.elapsed_time, elapsed_time);
-  if (end_time < next_sample_time_) return;
-  next_sample_time_ = end_time + kSampleInterval;
+  unsampled_time_ += elapsed_time;
+  if (++unsampled_step_count_ < kMaxUnsampledStepCount && unsampled_time_ < kMaxUnsampledTime) return;
+  unsampled_time_ = {};
+  unsampled_step_count_ = 0;
   const Duration cpu_time = read_thread_cpu_time();
   window_.cpu_time = std::max(window_.cpu_time, std::min(elapsed_time, cpu_time - *sampled_cpu_time_));
   sampled_cpu_time_ = cpu_time;

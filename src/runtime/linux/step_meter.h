@@ -15,7 +15,8 @@ class StepMeter {
   LongestStep previous_window_;
   LongestStep window_;
   TimePoint window_end_time_ = TimePoint::min();
-  TimePoint next_sample_time_ = TimePoint::min();
+  Duration unsampled_time_{};  // Of the steps since the last sample of the CPU time.
+  int unsampled_step_count_ = 0;
   std::optional<Duration> sampled_cpu_time_;
 };
 

@@ -42,8 +42,12 @@ void Scrubber::update_progress() {
 Task<> Scrubber::run_passes() {
   Runtime& runtime = context_.runtime;
   for (Duration pause = kMinPassPause;;) {
-    co_await sleep_for(runtime, runtime.get_random().add_jitter(pause));
-    const TimePoint start_time = runtime.get_time();
+    const TimePoint start_time = runtime.get_time() + runtime.get_random().add_jitter(pause);
+    if (pause > kMinPassPause && persist_time_ + kPersistInterval < start_time) {
+      co_await sleep_until(runtime, persist_time_ + kPersistInterval);
+      co_await maybe_persist_cursor();  // Records the completion.
+    }
+    co_await sleep_until(runtime, start_time);
     for (const GrantId grant_id : context_.store.list_grants()) {
       for (const VolumeId volume_id : context_.store.list_volumes(grant_id)) {
         co_await scrub_object({grant_id, volume_id});

@@ -31,6 +31,10 @@ A recovery that gives up known writes expires the snapshots of that shard's volu
 preserved its block, and a read would then return a later snapshot's entry. If the plan only warns of a move that no survivor knows of, the
 snapshots stay: that warning accompanies every loss of two racks, and would cost every snapshot although nothing is lost.
 
+**A wrong guess: that a replica's repair amounts should always cover the present slots.** That is right for a replacement. For a replica
+whose allowance was refused, it turned the move into a reduced repair. The auction found that the slots alone fit in place, so nothing moved,
+while the ledger kept refusing the whole allowance. Writes failed beside three empty servers.
+
 ## Figures
 
 Simulated, with a runner that does no I/O: the first creation in a volume takes 19 ms instead of 11, because it waits for the allowances.

@@ -300,7 +300,12 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
     demand.may_borrow_capacity = request->second.may_borrow_capacity;
   }
   // A raised target that does not fit must neither block a repair nor gain the priority of one.
-  demand.shard.grant = replace_amounts(std::move(demand.shard.grant), editor.get_repair_amounts(replaced));
+  amounts = editor.get_repair_amounts(replaced);
+  // The slots may have grown during the replica's absence.
+  if (is_repair(first.cause))
+    amounts.snapshot_bytes =
+        std::max(amounts.snapshot_bytes, std::min(shard.snapshot_bytes(), observations.estimate_slot_bytes(shard)));
+  demand.shard.grant = replace_amounts(std::move(demand.shard.grant), amounts);
 }
 
 bool is_auction_due(const ShardEditor& editor) {

@@ -138,8 +138,6 @@ uint64_t ShardEditor::get_min_replica_bytes() const {
 GrantAmounts ShardEditor::get_repair_amounts(const proto::GrantRecord& record) const {
   GrantAmounts amounts = get_amounts(record.grant());
   if (record.has_unreduced_grant()) amounts = get_higher_amounts(amounts, get_amounts(record.unreduced_grant()));
-  // The slots may have grown during the replica's absence.
-  amounts.snapshot_bytes = std::max(amounts.snapshot_bytes, get_observations().estimate_slot_bytes(get_shard()));
   amounts = get_lower_amounts(amounts, context_.get_guaranteed_amounts(get_index()));
   amounts.capacity_bytes = std::max(amounts.capacity_bytes, get_min_replica_bytes());
   return amounts;

@@ -132,7 +132,7 @@ std::string_view describe_cause(proto::MoveCause cause) {
     case proto::MOVE_CAUSE_METADATA:
       return "the server is short of metadata space";
     case proto::MOVE_CAUSE_RESIZE:
-      return "the server cannot meet the new target";
+      return "the server cannot meet the new target, or has no snapshot space";
     case proto::MOVE_CAUSE_REDUCED_REPAIR:
       return "its repair found too few IOPS there";
     case proto::MOVE_CAUSE_EVICTION:

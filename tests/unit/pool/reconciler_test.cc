@@ -144,6 +144,31 @@ TEST_F(Reconciler, AnyDifferenceOrSilenceEndsTheComparisonWithASync) {
   }
 }
 
+TEST_F(Reconciler, ReplicaWhoseAllowanceIsRefusedMovesWithTheWholeAllowance) {
+  get_member(1).rejections[GrantId{1}] = {.failure_count = 2, .retry_time = TimePoint::max()};
+  for (const uint64_t number : {1, 2, 3}) get_report(number).set_slot_bytes(kMiB);
+  run_pass();
+  // Without a snapshot, an allowance has no headroom.
+  proto::PoolCommand command;
+  (*command.add_shards() = state_.get_shards()[0]).set_snapshot_bytes(2 * kMiB);
+  apply_command(command);
+  const std::vector<Demand> demands = run_pass().demands;
+  ASSERT_THAT(demands, SizeIs(1));
+  EXPECT_EQ(demands[0].vacancies.at(0).cause, proto::MOVE_CAUSE_RESIZE);
+  EXPECT_EQ(demands[0].shard.grant.snapshot_bytes(), 2 * kMiB);
+}
+
+TEST_F(Reconciler, RepairCoversTheSlotsThatGrewDuringTheAbsence) {
+  set_silent(1, 1s);
+  get_report(2).set_slot_bytes(kMiB);
+  run_until_stable();
+  set_silent(1, 1h);
+  const std::vector<Demand> demands = run_pass().demands;
+  ASSERT_THAT(demands, SizeIs(1));
+  EXPECT_EQ(demands[0].shard.grant.snapshot_bytes(), kMiB);
+  EXPECT_EQ(demands[0].shard.grant.capacity_bytes(), kTiB + kMiB);
+}
+
 TEST_F(Reconciler, GracePeriodGrowsWithTheData) {
   set_silent(1, 4s);
   EXPECT_THAT(run_pass().demands, IsEmpty());

@@ -1,7 +1,6 @@
 # Snapshots
 
-**State: only the control plane and the control block exist.** The program has no task runner, so every snapshot request fails as
-unimplemented, and no command or export offers one. The data path below is a design that was checked by models, not code.
+[docs/internals/snapshots.md](../docs/internals/snapshots.md) describes the result. Clones and rollback are not built.
 
 ## Problem
 
@@ -21,8 +20,8 @@ watermark passes, without device I/O, so a snapshot only has to claim them in ti
 | Relink atomically with the write | Not modelled | Needs a probe first. Synchronization copies the two addresses separately, so the settlement would still need its new step. |
 | Members displace old versions themselves | Not modelled | Every member and every synchronization must know every cut. Void versions can win in a slot, and old versions lose to the tombstones of a reused slot. |
 | Layers | Not modelled | Live reads search, and live data depends on merges. |
-| Copy after the write | 7 | No added latency within the budget. The first stage, and the fallback. |
-| **Link after the write** | 3 and a journal record per replica; 5 with a dead replica or a hedge | The goal. A link is a write whose payload is a reference to a retained version. |
+| Copy after the write | 7 | No added latency within the budget. The fallback. |
+| **Link after the write** | 3 and a journal record per replica; 5 with a dead replica or a hedge | Chosen. A link is a write whose payload is a reference to a retained version. |
 
 An object has 2^32 block addresses, which are divided into ranges of `slot_blocks`: 56 GiB, or twice the volume's largest part in one
 shard if that exceeds 56 GiB. Range 0 is live, and the other 291 are *slots*. A snapshot's *cut* in a shard is a version, and its slot has
@@ -81,47 +80,81 @@ a rebuild precedes each cut. Only a new cut can lengthen the encoding, so a full
 - **A wrong guess: that `slot_blocks` may be stale while the slots are empty.** After a resize and a rebuild, the slots counted as in use, and a
   new snapshot would have shared its addresses with live blocks. A resize now moves empty slots.
 
-## Traps for the data path
+## The data path
 
-- `release_epoch` and `record_committed_versions` bypass `advance_watermark`. They must respect the queue of unpreserved writes too.
-- `rewrite_contents` turns never-written blocks into tombstones, and joins zero extents. It must keep their kind (hole, zeros, unreadable or
-  inherited), which is in the two low bits of the sequence. `start_write` tests `== kMaxSequence`, so skipped numbers need a margin.
-- `MemberAgent::record_layout` refuses addresses beyond the volume, and `corruption_status.cc` omits them. A member may accept a slot or the
-  control block only once its durable catalog has the slots. Otherwise a rebuild from it could forget them.
-- `write_blocks` resends across epochs, and `RangeLock` completes a write that a later one covers. Background writes may use neither.
-- Tenant writes may use only half of the tail limit, or back-pressure deadlocks the task that shortens the tail.
-- Do not skip the settlement's probe of the slots. After a seal is dropped, the undo log can expose a failed write below the cut. If a reply
-  shows that the previous version was released early, use the settlement's procedure.
-- A control block that is lost on every copy ends that shard's snapshots, and is reported. It must not block the shard's I/O. One that is only
-  unreachable is retried.
-- A rebuild can revive the `READY` record of a deleted snapshot, and a shard whose loss was accepted can lack entries. A read must fail unless
-  the cut is visible, and must not take a later slot's entry for a lost one.
-- A shard that a volume gains by a resize has no cut of the earlier snapshots, and none of their blocks.
-- Entries without data take index rows but no allowance. `is_unwritten` skips tombstones, which is wrong for clones.
-- For links: recovery must not verify a link's data, because `detect_torn_data` would take an old corrupt block for a torn write. A lost block
-  marker must be recognized by its magic and grant alone. The replay of the set of shared blocks is not idempotent.
+### The settlement does not wait
 
-## The interface that the data path must implement
+The model creates a tail's missing entries before the seal, because its seal releases the retained versions. The real one releases only up to
+the watermark. So the real settlement seals as before, and holds the watermark while requests are served.
 
-Implement `pool::TaskRunner` (`src/pool/snapshots/task_runner.h`). Install one per server with `ComponentFactories::make_task_runner`, and run a
-`pool::TaskPoller` in each gateway for each pool that it serves. Tasks may run twice, concurrently and arbitrarily late, and may be cancelled at
-any suspension point. A task's `snapshot_ids` are the `PENDING` and `READY` records of its volume.
+| | Before the seal | After it, with a held watermark (chosen) |
+|---|---|---|
+| Time before the first request | Four more round trips, and a commit | Unchanged |
+| An entry that does not fit, or whose source is unreachable | A second kind of deferred block | The same hold. Writes stop at the tail limit, and reads continue. |
+| An unsettled control block or entry | Must be detected and stored again | Ordinary reads handle it. |
+| Copies of an entry | A majority, or reads would wait | Always a write quorum |
 
-**`CUT`**, for all shards of the task's volumes:
+With a majority, a returning replica would release its retained version before it has the entry. If the other two were destroyed then, a recovery
+would keep every acknowledged write and lose the snapshot. The held watermark needed four further rules:
 
-1. Open an epoch in every shard, and read any deferred blocks.
-2. In one step of the event loop, take each shard's next sequence as its cut, and queue a control write.
-3. Once every write below the cut is committed and preserved, call `ControlBlock::add_cut()` with the task's revision, and commit the block.
-4. Succeed only if this call has added every cut itself, in the epochs of step 1, within 8 s.
+- **No seal is dropped while a tail is held.** A failed write would reappear below the cut. The next cleanup drops it.
+- **A synchronizing replica copied void versions as irreversible,** and so lost what was below a sealed write. Found by reading; no seed of 400 shows it.
+- **Each epoch stored the whole tail again, and nothing was released.** 3 of 2,500 seeds filled a grant with copies of the same entries, and
+  then could never finish. A seal above the rewrites now marks them as settled, the members release replaced entries before the watermark, and an
+  entry is stored again by a link to itself, which needs no space.
+- **A synchronization divided a void extent into regions of 1,024 blocks.** The clearing of one slot became 14,336 requests and index rows, which
+  filled small disks in 3 of 900 seeds. It now resolves a fully listed range whole. Long trims had the same cost.
 
-**`CLEANUP`**, for every shard of the task's volume, also one without a control block:
+### Other choices
 
-1. Call `apply_catalog()`, and commit the block. Continue if the revision is not new.
-2. Clear each dead slot with one hole write. Merge each hidden slot into its predecessor, in batches: first clear the entries that the predecessor
-   has; then copy, commit the control block, and clear.
-3. Call `remove_cut()` for each empty slot, and commit the block.
-4. Succeed once only visible cuts remain.
+| Question | Choice | Why |
+|---|---|---|
+| A read of a write that has no entry yet | It reads the retained version, and then probes the slots again. | The design waited for the entry, which takes 250 ms with a deferred link, and forever without a write quorum. |
+| Data in the first request of a read | No: probes, and then a fetch by version | It costs a round trip, but no device read for a changed block. A corrupt live block cannot fail the snapshot. |
+| A link that lacks a write quorum | Data under the same version | 5 device units with a dead replica. A new version would take 7. |
+| An exhausted allowance | Only the manager expires snapshots. | The owner needs no holds and no second way to hide a cut. |
+| Which gateways poll? | Each with an attached volume, after 0.5 s | If only volumes with snapshots polled, the first snapshot would take their shards over. |
+| A lost control block | The owner writes an empty one. | If a copy became readable later, its cuts would lack entries, and a read could take a later slot's. |
 
-**A write** preserves its previous version in the first of `list_write_cuts()` if that version is below that cut. A settlement
-probes all of these slots instead. **A read** searches `list_read_cuts()`, and then checks that the control block still has the same
-version. All take `slot_blocks` from the control block, and addresses from `get_slot_blocks()`.
+### Figures
+
+Device write units per request, simulated: three copies on disks of 256 MiB, uniform incompressible writes (`FirstOverwrite` in `cluster_test`).
+
+| Full | Request | Writes a second | Without a snapshot | First overwrite | Ratio |
+|---|---|---|---|---|---|
+| 50% | 4 KiB | 100 | 3.12 | 3.19 | 1.02 |
+| 85% | 4 KiB | 100 | 3.23 | 3.21 | 0.99 |
+| 50% | 16 KiB | 100 | 3.93 | 4.04 | 1.03 |
+| 85% | 16 KiB | 100 | 4.06 | 4.26 | 1.05 |
+| 85% | 4 KiB | 10 | 9.59 | 14.26 | 1.49 |
+| 85% | 4 KiB | 1 | 18.88 | 23.31 | 1.23 |
+
+The last two rows include the background writes of idle servers. They miss the target of 1.15 by at most 16 units a second and server.
+
+With a snapshot of every volume each minute, `peak_rack_silence` missed 0 of 144 windows in each of two seeds, as without. Full redundancy took 9.1
+and 9.2 s instead of 8.0 and 8.3 s (simulated, `slo_benchmark --snapshot-interval-s 60`). Its disks were tripled for both runs, because the
+smallest allowance of 16 MiB per shard does not fit disks of that scale.
+
+| CPU time of overwriting a preserved block, real processes | Over a volume without snapshots |
+|---|---|
+| Members search the undo log after the write | About 10% |
+| They look at the index before it | About 6% in a profile, two thirds of it in that lookup |
+| The owner also remembers preserved blocks | Within the noise: 133 to 162 µs against 140 to 155, in four alternating passes on a busy host |
+
+A first overwrite takes about twice the CPU time of another write, because each link is a request to each replica. Batching the links of a
+shard into one frame is the next step, and was not tried.
+
+### What the simulator catches
+
+Seeds catch 21 of 25 planted bugs, each within 130 seeds. Directed tests catch `copy_void_version_as_final` and `trust_entry_on_majority`.
+Nothing has caught `merge_without_control_write` and `prior_version_ignores_seals`. The first needs a whole merge batch between two parallel probes
+of one read. The second needs a member that misses a seal, and then receives a write of that block before any read.
+
+### Open
+
+- **A block is overwritten while its only intact copy is on an absent server that has left the shard.** The entry is a link to a lost block marker,
+  or unreadable. A salvage looks for the entry's address, which that server never had. The snapshot fails reads of that block, and the pool is
+  degraded until it is deleted. About 1 in 1,000 seeds. A repair would need the marker's original address and version in the entry.
+- The entries of a lost control block stay until their slots are reused. A later resize beyond `slot_blocks` would expose them as live blocks.
+- Data that is sent for a link is charged to the members' shares, but not to the gateway's budget.
+- For clones: a tenant's trim must get the kind *zeros*, and `is_unwritten` must not skip its tombstone.

@@ -275,7 +275,7 @@ TEST_P(SnapshotRule, EntryOnOnlyAMajorityGetsItsLastCopyBeforeTheRelease) {
   simulation.get_network().heal(partition);
   for (int count = 0; count < 3; ++count) {
     ASSERT_OK(write_blocks(reader, kBlock, 3));
-    simulation.advance_time(10s);
+    simulation.advance_time(15s);  // The watermark of one block may wait 10 s for another packet.
   }
   ASSERT_EQ(get_usage(2).retained_bytes, 0);
   EXPECT_EQ(get_usage(2).data_bytes == get_usage(0).data_bytes, !GetParam());

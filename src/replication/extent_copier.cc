@@ -134,14 +134,16 @@ Task<Status> ExtentCopier::store_batch(const MergedExtents& batch, const store::
   co_await member_.get_context().sync_steps.admit_work(
       estimate_transfer_cpu_time(batch.size() + count_data_blocks(batch)));
   const uint64_t byte_count = count_data_blocks(batch) * kBlockBytes;
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await member_.get_shaped_store().run_with_permit(shaper::IoClass::kRepair, true,
-                                                                                 byte_count, write_batch(batch, data)));
+  Result<shaper::Permit> permit =
+      co_await member_.get_shaped_store().acquire_permit(shaper::IoClass::kRepair, /*is_write=*/true, byte_count);
+  if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_batch(batch, data, *std::move(permit)));
   if (first_skipped_ == kMaxVersion) member_.add_copied_bytes(byte_count);
   if (!sources_.quorum->get_replicas()[sources_.own_index]) check_stop_point("batch_copied");
   co_return absl::OkStatus();
 }
 
-Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::BlockData& data) {
+Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::BlockData& data, shaper::Permit permit) {
   if (!member_.has_config(sources_.quorum->get_config().number()) || member_.is_deleted(object_id_.volume_id)) {
     co_return absl::AbortedError("the config or the volume changed");
   }
@@ -165,6 +167,13 @@ Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::
           (fetched.version > expected.version || reversible_versions_.contains(fetched.version));
     }
   }
+  // The permit ends once all data is written, so that several batches share a journal write.
+  auto shared_permit = std::make_shared<shaper::Permit>(std::move(permit));
+  for (store::BlockWrite& write : writes) {
+    write.is_deferrable = !write.data.empty();
+    write.handle_durable = [shared_permit]() mutable { shared_permit.reset(); };
+  }
+  shared_permit.reset();
   co_return co_await member_.write_detached(std::move(writes));
 }
 

@@ -29,7 +29,7 @@ class ExtentCopier {
   Task<Status> copy_batch(const MergedExtents& batch);
   [[nodiscard]] std::vector<size_t> rank_holders(MemberSet holders) const;
   Task<Status> store_batch(const MergedExtents& batch, const store::BlockData& data);
-  Task<Status> write_batch(const MergedExtents& batch, const store::BlockData& data);
+  Task<Status> write_batch(const MergedExtents& batch, const store::BlockData& data, shaper::Permit permit);
 
   Member& member_;
   const SyncSources& sources_;

@@ -48,12 +48,12 @@ class ShapedStore {
   // Fails with kUnavailable, without starting `operation`, on a full queue.
   Task<Status> run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count, Task<Status> operation);
 
- private:
-  static constexpr size_t kMaxConcurrentPieces = 16;
-
   Task<Result<shaper::Permit>> acquire_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count) {
     return shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_repair_urgent_});
   }
+
+ private:
+  static constexpr size_t kMaxConcurrentPieces = 16;
 
   Scheduler& scheduler_;
   store::BlockStore& store_;

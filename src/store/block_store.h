@@ -58,12 +58,13 @@ struct BlockWrite {
   // A write of the same version without this flag makes its blocks irreversible. Excludes `is_repair`.
   bool is_reversible = false;
   WritePriority priority = WritePriority::kRecovery;
-  // Called, unless it is null, when only the wait of `is_only_copy` remains.
+  // Called, unless it is null, when only the wait of `is_only_copy` or `is_deferrable` remains.
   std::function<void()> handle_durable;
   // If not empty, the write is a link. It has no `data`, and acts as if it had that of these blocks, in this order, but
   // transfers none. Their sizes add up to that of `blocks`. It shares any damage that they have.
   LinkSources link_sources;
-  // Start no commit, but join the next one, which follows within about 250 ms. For links and writes of zeros.
+  // Save a device request for the record by sharing that of a later commit. Without data, the write waits up to about
+  // 250 ms for one. Data is written at once, and then waits for a few requests' time.
   bool is_deferrable = false;
 };
 

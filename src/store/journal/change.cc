@@ -4,9 +4,14 @@
 
 namespace fedpool::store {
 
+void Change::report_awaiting_tail() const {
+  if (completion && !std::exchange(completion->is_awaiting_tail, true)) completion->finished.notify_all();
+}
+
 void Change::finish(const Status& status) const {
   if (!completion) return;
   completion->status = status;
+  completion->is_awaiting_tail = false;
   completion->finished.notify_all();
 }
 

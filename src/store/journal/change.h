@@ -20,7 +20,7 @@ struct Change {
     Condition finished;
     Status status;
     bool needs_confirmation = false;        // See BlockWrite::is_only_copy.
-    bool is_awaiting_confirmation = false;  // `finished` is also notified when this is set.
+    bool is_awaiting_tail = false;  // Of a later commit. `finished` is also notified when this is set.
   };
 
   JournalRecord record;
@@ -30,8 +30,10 @@ struct Change {
   uint64_t replaced_extent_count = 0;                 // By the earlier parts, at least one for each.
   absl::InlinedVector<LoggedBlock, 1> logged_blocks;  // Sorted.
   bool has_new_cells = false;
+  bool is_deferrable = false;
   LinkSources link_sources;
 
+  void report_awaiting_tail() const;
   void finish(const Status& status) const;
   // Removes the blocks before `end` from a write or discard, and returns them as a change of their own.
   Change split_prefix(uint64_t end);

@@ -16,6 +16,9 @@ struct CommitLayout {
   [[nodiscard]] bool uses_tail_slot() const { return inline_tail == kNoAddress; }
 };
 
+// Appends the records of `changes` to `journal`, and the requests for their data to `writes`.
+void encode_changes(std::span<const Change> changes, JournalWriter& journal, std::vector<DeviceWrite>& writes);
+
 // Fills the empty `writes` with as few requests as possible for the data and the records of `changes`. Their journal
 // space must be reserved, and their runs allocated, with `inline_tail` as the result. Performs no I/O.
 CommitLayout encode_commit(std::span<const Change> changes, BlockAddress inline_tail, JournalWriter& journal,

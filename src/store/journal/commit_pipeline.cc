@@ -26,6 +26,8 @@ constexpr size_t kExtentsPerClearedLeaf = 3;
 // This long after the last tail, another one confirms the commits, so that later damage is not taken for a torn write.
 constexpr Duration kConfirmationDelay = 250ms;
 constexpr Duration kMaxEmptyCommitDelay = 10ms;
+// Leaves room for the commits of tenants.
+constexpr size_t kMaxCommitsWithoutTail = kMaxCommitsInFlight - 2;
 
 std::optional<GrantId> find_grant_id(const JournalRecord& journal_record) {
   return std::visit(
@@ -56,7 +58,7 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
                             if (scheduler_.get_time() < confirmation_deadline_) {
                               return confirmation_timer_.start_at(confirmation_deadline_);
                             }
-                            deferred_changes_.empty() ? maybe_write_confirmation() : expedite_changes();
+                            deferred_changes_.empty() ? maybe_write_confirmation() : enqueue_deferred_changes();
                           }),
       failure_timer_(scheduler,
                      [this] {
@@ -93,16 +95,16 @@ Task<Status> CommitPipeline::submit_change(Change change, SubmitOptions options)
                               std::holds_alternative<PageMoveRecord>(change.record);
   has_overlapping_change_ |= !applied_changes_.empty();
   change.completion = completion;
-  if (options.is_deferrable && waiting_changes_.empty()) {
+  if (change.is_deferrable && change.data.empty() && waiting_changes_.empty()) {
     deferred_changes_.push_back(std::move(change));
   } else {
-    expedite_changes();
+    enqueue_deferred_changes();
     is_maintenance ? maintenance_changes_.push_back(std::move(change))
                    : waiting_changes_.push_change(std::move(change));
   }
   commit_timer_.post();
   co_await completion->finished.wait();
-  if (completion->is_awaiting_confirmation) {
+  if (completion->is_awaiting_tail) {
     if (options.handle_durable) options.handle_durable();
     co_await completion->finished.wait();
   }
@@ -110,6 +112,12 @@ Task<Status> CommitPipeline::submit_change(Change change, SubmitOptions options)
 }
 
 void CommitPipeline::expedite_changes() {
+  enqueue_deferred_changes();
+  tail_deadline_ = scheduler_.get_time();
+  if (lacks_tail()) commit_timer_.post();
+}
+
+void CommitPipeline::enqueue_deferred_changes() {
   if (deferred_changes_.empty()) return;
   for (Change& change : deferred_changes_) waiting_changes_.push_change(std::move(change));
   deferred_changes_.clear();
@@ -126,9 +134,7 @@ bool CommitPipeline::defer_release(const ReleaseRecord& record) {
 
 // All changes of the queues happen here, so a device may complete a write before it first suspends.
 void CommitPipeline::advance_commits() {
-  for (; failure_.ok() && !commits_.empty() && commits_.front().pending_write_count == 0; commits_.pop_front()) {
-    complete_commit(commits_.front());
-  }
+  complete_commits();
   finish_confirmed_changes();
   if (!failure_.ok()) return fail_changes();
   reclaimer_.free_reusable_blocks();
@@ -146,14 +152,7 @@ void CommitPipeline::advance_commits() {
     }
     write_commit(commit);
   }
-  // No commit has started since the awaited one completed.
-  if (awaited_number_ > confirming_number_ && commits_.size() < kMaxCommitsInFlight) {
-    if (scheduler_.get_time() < empty_commit_time_) {
-      empty_commit_timer_.start_at(empty_commit_time_);
-    } else {
-      write_commit(commits_.emplace_back());
-    }
-  }
+  maybe_write_empty_commit();
   if (get_cache().get_relocation_count() >= kMaxCommitChanges) maybe_write_confirmation();
   write_back_.start_write_backs();
   maintenance_.start_steps();
@@ -161,6 +160,30 @@ void CommitPipeline::advance_commits() {
   if ((needs_confirmation() || !deferred_changes_.empty()) && !confirmation_timer_.is_pending()) {
     confirmation_timer_.start_at(confirmation_deadline_);
   }
+}
+
+void CommitPipeline::complete_commits() {
+  for (size_t index = 0; failure_.ok() && index < commits_.size() && commits_[index].pending_write_count == 0;) {
+    const Commit& last = commits_[index++];
+    if (!last.layout) continue;
+    complete_tail(last);
+    for (const uint64_t number = last.layout->mark.number; index > 0; --index, commits_.pop_front()) {
+      apply_commit(commits_.front(), number);
+    }
+  }
+}
+
+size_t CommitPipeline::count_commits_in_flight() const {
+  return std::ranges::count_if(commits_,
+                               [](const Commit& commit) { return commit.layout || commit.pending_write_count > 0; });
+}
+
+void CommitPipeline::maybe_write_empty_commit() {
+  // In the first case, no commit has started since the awaited one completed.
+  const TimePoint deadline = std::min(awaited_number_ > confirming_number_ ? empty_commit_time_ : TimePoint::max(),
+                                      lacks_tail() ? tail_deadline_ : TimePoint::max());
+  if (deadline == TimePoint::max() || commits_.size() >= kMaxCommitsInFlight) return;
+  scheduler_.get_time() < deadline ? empty_commit_timer_.start_at(deadline) : write_commit(commits_.emplace_back());
 }
 
 void CommitPipeline::fail_changes() {
@@ -174,15 +197,13 @@ void CommitPipeline::fail_changes() {
 
 bool CommitPipeline::can_start_commit() const {
   if ((waiting_changes_.empty() && maintenance_changes_.empty()) || write_back_.is_backlogged() ||
-      count_extents_in_flight() >= kMaxExtentsInFlight) {
+      count_extents_in_flight() >= kMaxExtentsInFlight || commits_.size() >= kMaxCommitsInFlight) {
     return false;
   }
   // Commits beyond the parallelism of the device would queue there, whereas changes that wait here share a request.
   const bool is_large =
       !waiting_changes_.empty() && waiting_changes_.get_first().data.size() >= to_byte_count(kMaxCommitBlocks);
-  return commits_.size() < (is_large
-                                ? kMaxCommitsInFlight
-                                : std::clamp<size_t>(options_.profile.get_parallelism(), 1, kMaxSmallCommitsInFlight));
+  return is_large || count_commits_in_flight() < std::clamp<size_t>(options_.profile.get_parallelism(), 1, kMaxSmallCommitsInFlight);
 }
 
 Growth CommitPipeline::sum_pending_growth() const {
@@ -346,17 +367,31 @@ void CommitPipeline::add_releases(Commit& commit) {
   }
 }
 
+bool CommitPipeline::may_omit_tail(const Commit& commit) const {
+  return commit.growth.data_blocks > 0 && commits_.size() <= kMaxCommitsWithoutTail &&
+         std::ranges::all_of(commit.changes, &Change::is_deferrable);
+}
+
 void CommitPipeline::write_commit(Commit& commit) {
   const BlockAddress inline_tail = planner_.place_commit(commit.changes, commit.growth.data_blocks);
   if (defragmenter_ && commit.growth.data_blocks > 0)
     defragmenter_->handle_commit(planner_.take_stray_count() + write_back_.take_displaced_count());
-  add_relocations(commit);
-  add_releases(commit);
-  commit.layout = encode_commit(commit.changes, inline_tail, journal_, allocator_, writes_);
   commit.start_time = scheduler_.get_time();
-  confirming_number_ = commit.layout.confirmed_number;
+  const bool follows_tail = commits_.size() == 1 || commits_.rbegin()[1].layout;
+  if (inline_tail == kNoAddress && may_omit_tail(commit)) {
+    FEDPOOL_COVER("store.tail_omitted");
+    encode_changes(commit.changes, journal_, writes_);
+    coalesce_writes(writes_);
+    const Duration delay = options_.profile.get_service_time(kMaxCommitsInFlight * kIoUnitBytes);
+    if (follows_tail) tail_deadline_ = commit.start_time + std::min(kMaxEmptyCommitDelay, delay);
+  } else {
+    add_relocations(commit);
+    add_releases(commit);
+    commit.layout = encode_commit(commit.changes, inline_tail, journal_, allocator_, writes_);
+    confirming_number_ = commit.layout->confirmed_number;
+    commit.layout->needs_confirmation |= !commit.page_writes.empty() || !follows_tail;
+  }
   resolver_.attach_changes(commit.changes);
-  commit.layout.needs_confirmation |= !commit.page_writes.empty();
   std::ranges::move(commit.page_writes, std::back_inserter(writes_));
   commit.pending_write_count = writes_.size();
   for (DeviceWrite& write : writes_) tasks_.spawn(run_write(commit, std::move(write)));
@@ -377,16 +412,17 @@ Task<> CommitPipeline::run_write(Commit& commit, DeviceWrite write) {
   if (!status.ok()) {
     fail_permanently(status);
   } else if (--commit.pending_write_count == 0) {
+    for (const Change& change : commit.layout ? std::span<Change>() : commit.changes) change.report_awaiting_tail();
     commit_timer_.post();
   }
 }
 
-void CommitPipeline::complete_commit(Commit& commit) {
-  const CommitLayout& layout = commit.layout;
+void CommitPipeline::complete_tail(const Commit& commit) {
+  const CommitLayout& layout = commit.layout.value();
   const uint64_t number = layout.mark.number;
   journal_.set_durable_commit(layout.mark);
   if (position_mirror_ != nullptr) *position_mirror_ = layout.mark.end_position;
-  complete_tail(layout);
+  confirm_commits(layout);
   reclaimer_.complete_commit(number, FEDPOOL_PLANTED_BUG("store.reuse_unconfirmed_blocks") ? number : reusable_number_);
   if (layout.needs_confirmation) {
     reclaimer_.request_confirmation();
@@ -401,22 +437,22 @@ void CommitPipeline::complete_commit(Commit& commit) {
     const TimePoint now = scheduler_.get_time();
     empty_commit_time_ = now + std::min(kMaxEmptyCommitDelay, now - commit.start_time);
   }
+}
+
+void CommitPipeline::apply_commit(Commit& commit, uint64_t commit_number) {
   for (Change& change : commit.changes) {
     const std::optional<GrantId> grant_id = find_grant_id(change.record);
-    if (failure_.ok()) apply_change(change, number);
+    if (failure_.ok()) apply_change(change, commit_number);
     if (!change.completion) continue;
-    applied_changes_.push_back(
-        {change.completion->needs_confirmation ? last_tearable_number_ : 0, std::move(change.completion), grant_id});
-    awaited_number_ = std::max(awaited_number_, applied_changes_.back().commit_number);
-    if (applied_changes_.back().commit_number > confirmed_number_) {
-      applied_changes_.back().completion->is_awaiting_confirmation = true;
-      applied_changes_.back().completion->finished.notify_all();
-    }
+    const uint64_t awaited_number = change.completion->needs_confirmation ? last_tearable_number_ : 0;
+    awaited_number_ = std::max(awaited_number_, awaited_number);
+    if (awaited_number > confirmed_number_) change.report_awaiting_tail();
+    applied_changes_.push_back({awaited_number, std::move(change.completion), grant_id});
   }
   resolver_.remove_pending(commit.changes.size());
 }
 
-void CommitPipeline::complete_tail(const CommitLayout& layout) {
+void CommitPipeline::confirm_commits(const CommitLayout& layout) {
   const auto free_previous_tail = [&] {
     if (previous_inline_tail_ != kNoAddress) allocator_.free_tail(std::exchange(previous_inline_tail_, kNoAddress));
   };
@@ -442,7 +478,7 @@ void CommitPipeline::finish_confirmed_changes() {
     const bool is_next = waiting_grant_ids.empty() || (change.grant_id && !waiting_grant_ids.contains(std::nullopt) &&
                                                        !waiting_grant_ids.contains(change.grant_id));
     if (is_next && is_confirmed(change)) {
-      change.completion->is_awaiting_confirmation = false;
+      change.completion->is_awaiting_tail = false;
       change.completion->status = failure_;
       change.completion->finished.notify_all();
     } else {

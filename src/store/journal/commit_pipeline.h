@@ -21,6 +21,9 @@ namespace fedpool::store {
 //
 // The changes that are waiting at the end of an event-loop iteration form one commit. Its data and journal pages are
 // written concurrently; it completes once they are durable and all earlier commits have completed.
+//
+// A commit of deferrable writes writes only its data if the tail would be a request of its own. It then completes with
+// the next commit that has a tail.
 class CommitPipeline {
  public:
   CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry, const Superblock& superblock,
@@ -30,13 +33,12 @@ class CommitPipeline {
   struct SubmitOptions {
     // Return only once no damage to one block can make a recovery drop the change as torn.
     bool needs_confirmation;
-    bool is_deferrable;
     std::function<void()> handle_durable;
   };
 
   // The runs of a WriteRecord are still empty. Cancellation does not withdraw the change.
   Task<Status> submit_change(Change change, SubmitOptions options = {});
-  // Lets the deferrable changes start a commit.
+  // Completes the deferrable changes without further delay.
   void expedite_changes();
   // Adds `record` to a later commit, at the latest to the next confirmation.
   // Returns whether any release is waiting.
@@ -53,7 +55,7 @@ class CommitPipeline {
     Growth growth;
     uint64_t extent_count = 0;  // The work of applying the records, in replaced extents.
     std::vector<DeviceWrite> page_writes;
-    CommitLayout layout;
+    std::optional<CommitLayout> layout;  // nullopt without a tail.
     size_t pending_write_count = 0;
     TimePoint start_time;
   };
@@ -64,7 +66,13 @@ class CommitPipeline {
   };
 
   const WriteBackCache& get_cache() { return write_back_.get_cache(); }
+  void enqueue_deferred_changes();
   void advance_commits();
+  void complete_commits();
+  // Excludes those that only await a tail.
+  [[nodiscard]] size_t count_commits_in_flight() const;
+  [[nodiscard]] bool lacks_tail() const { return !commits_.empty() && !commits_.back().layout; }
+  void maybe_write_empty_commit();
   void fail_changes();
   [[nodiscard]] bool can_start_commit() const;
   [[nodiscard]] Growth sum_pending_growth() const;
@@ -85,12 +93,14 @@ class CommitPipeline {
   void add_change(Commit& commit, Change change, const Growth& growth);
   void add_relocations(Commit& commit);
   void add_releases(Commit& commit);
+  [[nodiscard]] bool may_omit_tail(const Commit& commit) const;
   void write_commit(Commit& commit);
   bool needs_confirmation();
   void maybe_write_confirmation();
   Task<> run_write(Commit& commit, DeviceWrite write);
-  void complete_commit(Commit& commit);
-  void complete_tail(const CommitLayout& layout);
+  void complete_tail(const Commit& commit);
+  void confirm_commits(const CommitLayout& layout);
+  void apply_commit(Commit& commit, uint64_t commit_number);
   void finish_confirmed_changes();
   void apply_change(Change& change, uint64_t commit_number);
   void handle_link(const WriteRecord& link);
@@ -129,6 +139,7 @@ class CommitPipeline {
   BlockAddress durable_inline_tail_ = kNoAddress;
   bool has_overlapping_change_ = false;  // One has arrived while another awaited its confirmation.
   TimePoint empty_commit_time_;          // Until then, awaited_number_ waits for a commit of further changes.
+  TimePoint tail_deadline_;              // The same while lacks_tail().
   Status failure_;
   uint64_t* position_mirror_ = nullptr;
 

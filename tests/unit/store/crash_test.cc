@@ -144,6 +144,7 @@ class CrashTester : StoreHarness {
     if (draw_bool(0.5)) {
       options.pacing.acquire_permit = std::bind_front(&CrashTester::delay_permit, this, draw_bool(0.8) ? 2ms : 1h);
     }
+    if (seed_ % 8 == 3) options.profile.iops = 1000;
     if (is_paged_ || seed_ % 4 == 0) options.memory_limit_bytes = 1 + random_.draw_below(64 * kKiB) * (seed_ % 3);
     return options;
   }
@@ -176,6 +177,7 @@ class CrashTester : StoreHarness {
                                       : make_write(draw_range(kMaxTransferBlocks), draw_version(), draw_object());
     write.watermark = draw_version();
     write.is_repair = draw_bool(0.1);
+    write.is_deferrable = seed_ % 4 == 3 && clock_ % 8 != 0;
     return write;
   }
 
@@ -393,7 +395,7 @@ TEST(StoreCrashTest, MatchesModelAcrossCrashes) {
   }
   for (const std::string path :
        {"change_split", "checkpoint_written", "journal_full", "out_of_free_blocks", "torn_data_dropped", "write_back",
-        "cell_gathered", "written_in_place", "zone_evacuated"}) {
+        "cell_gathered", "tail_omitted", "written_in_place", "zone_evacuated"}) {
     EXPECT_GT(test_hooks::get_coverage_counts().at("store." + path), 0) << path;
   }
 }

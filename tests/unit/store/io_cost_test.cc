@@ -225,6 +225,29 @@ TEST(StoreCostTest, SingleFirstWritesStayWithinTheBoundOfOverwrites) {
             bound_write_units(kBlockBytes) + kUnbatchedWriteUnits);
 }
 
+TEST(StoreCostTest, DeferrablePiecesOfACopyShareTheirTails) {
+  constexpr uint64_t kPieceBlocks = kIoUnitBytes / kBlockBytes;
+  constexpr size_t kPieceCount = 2000;
+  StoreHarness harness;
+  ASSERT_OK(harness.open({.profile = {600, 40 * kMiB, 3500us}}));
+  harness.device.get_counters() = {};
+  size_t early_release_count = 0;
+  for (uint64_t index = 0; index < kPieceCount; ++index) {
+    harness.tasks.spawn([&, index]() -> Task<> {
+      BlockWrite piece = make_write({index * kPieceBlocks, (index + 1) * kPieceBlocks}, {1, 1});
+      piece.is_deferrable = true;
+      piece.handle_durable = [&] { ++early_release_count; };
+      EXPECT_OK(co_await harness.store->write_blocks(std::move(piece)));
+    });
+    harness.simulation.advance_time(1600us);
+  }
+  ASSERT_TRUE(harness.simulation.wait_until([&] { return harness.tasks.is_empty(); }, 11ms));
+  EXPECT_LE(harness.device.get_counters().write_units / kPieceCount, 1.2);
+  EXPECT_GT(early_release_count, kPieceCount * 3 / 4);
+  ASSERT_OK(harness.restart());
+  EXPECT_EQ(harness.list_extents(), (ExtentList{{{0, kPieceCount * kPieceBlocks}, {1, 1}}}));
+}
+
 TEST(StoreCostTest, RetainedBlocksStayWhereTheyAreAndAddLittleCost) {
   uint64_t& replaced_count = test_hooks::get_coverage_counts().at("store.retained_home_replaced") = 0;
   CostHarness harness(80, History::kAged);

@@ -369,7 +369,9 @@ void CommitPipeline::add_releases(Commit& commit) {
 
 bool CommitPipeline::may_omit_tail(const Commit& commit) const {
   return commit.growth.data_blocks > 0 && commits_.size() <= kMaxCommitsWithoutTail &&
-         std::ranges::all_of(commit.changes, &Change::is_deferrable);
+         std::ranges::all_of(commit.changes, &Change::is_deferrable) && !getenv("XOFF") &&
+         // A tail slot announces the areas in which further whole cells have inline tails.
+         std::ranges::none_of(commit.changes, &Change::has_new_cells);
 }
 
 void CommitPipeline::write_commit(Commit& commit) {

@@ -367,10 +367,10 @@ void CommitPipeline::add_releases(Commit& commit) {
   }
 }
 
+// Whole cells need the tail slot, because it announces the areas in which further ones have inline tails.
 bool CommitPipeline::may_omit_tail(const Commit& commit) const {
   return commit.growth.data_blocks > 0 && commits_.size() <= kMaxCommitsWithoutTail &&
-         std::ranges::all_of(commit.changes, &Change::is_deferrable) && !getenv("XOFF") &&
-         // A tail slot announces the areas in which further whole cells have inline tails.
+         std::ranges::all_of(commit.changes, &Change::is_deferrable) &&
          std::ranges::none_of(commit.changes, &Change::has_new_cells);
 }
 

@@ -212,6 +212,17 @@ TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
   EXPECT_EQ(measure_saturated_writes(90, /*is_oversold=*/true), measure_saturated_writes(90, false));
 }
 
+TEST(StoreCostTest, OversoldDeviceWritesNothingBackWhileStraysCostLess) {
+  const auto count_write_backs = [](bool is_oversold) {
+    CostHarness harness(65, History::kFresh, {.is_oversold = [=] { return is_oversold; }});
+    uint64_t& write_back_count = test_hooks::get_coverage_counts().at("store.write_back") = 0;
+    harness.measure_writes(2, 6000, kBatchWrites);
+    return write_back_count;
+  };
+  EXPECT_EQ(count_write_backs(/*is_oversold=*/true), 0);
+  EXPECT_GT(count_write_backs(/*is_oversold=*/false), 3000);
+}
+
 TEST(StoreCostTest, SingleFirstWritesStayWithinTheBoundOfOverwrites) {
   StoreHarness harness;
   ASSERT_OK(harness.open());

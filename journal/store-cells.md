@@ -116,3 +116,37 @@ A server at `--write-cost 1` therefore makes strays up to 85% full while its log
   failure. The chosen change does not affect that. They disappear with a log of half the size or without a log, where the longest request takes
   78 ms and 63 ms, and also without the shaper's fix (81 ms). So continuous write-backs probably starve the repair, which copies only 8% of
   the lost bytes in the run. Why writes then lack a quorum is not known, and this is not fixed.
+
+### The cause of `write_cost`
+
+Its large disks are 53% to 60% full. They passed 55% as replicas arrived, and their write-backs then took the idle time that the moves needed to relieve the
+small disks. The trials above had missed that, because they changed the nearly full disks too. Missed windows, by seed:
+
+| Trial | `write_cost`, of 30 | Seed 6070, of 68 | `mixed_small`, of 95 |
+|---|---|---|---|
+| Unchanged | 21, 6, 15 | 30, 35, 17 | 4 |
+| Write-backs yield to repair below 85% full | 7, 5, 6 | 45 | 54 |
+| The same below 70% | 7, 5, 6 | 37 | 1 |
+| **An oversold disk logs no overwrite below 70% full** | 5, 4, 6 | 3, 5, 11 | 1 |
+
+The remaining misses are in the first window, as with the old store: the small disks are 99% full, and need 106% of their time until replicas leave.
+The price is that such disks fragment up to 70% full instead of 55%.
+
+## Repair pieces without a tail
+
+A disk below 1,333 IOPS is repaired in pieces of 16 KiB, which cost 2 units each: the data at its home, and a tail slot. A commit that has only such pieces now
+writes its data, returns its permits and completes with the next tail. Up to six share one.
+
+| Rack repair over its bound, generated scenarios with `--repair-only` | Before | After |
+|---|---|---|
+| Also for whole cells; 8 scenarios, median | 1.70 | 1.57, and 2.39 instead of 1.89 in one |
+| **Only for parts of cells;** 32 scenarios, median | 1.85 | 1.62 |
+| The same: missed windows of 2,088 | 5 | 8 |
+
+Whole cells need their tail slot, which announces the areas for the inline tails of the next ones. Two of the 32 runs had a request of 0.6 and 0.9 s, and none did
+before. No store operation took over 60 ms in either, and the one that we traced began just after a new manager's first moves. The cause is not known.
+
+## Reads of half-empty disks
+
+Below 55% full, a 64 KiB read still takes up to 16 operations after uniform 4 KiB writes, unless the disk has a log device or is idle for 30 s. Writing back at any fill
+would fix that, and raise a single 4 KiB write from 1.03 units to about 2. It was not changed.

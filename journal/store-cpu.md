@@ -44,3 +44,16 @@ full journal page, which is just enough to set the p99. We left that: a deferred
 
 The earlier 2.7 to 4.2 s for 20 GiB came from an overloaded host. Before these changes the store opened such a file in
 1.5 s (1.45-1.75) at a load average of about 60. Afterwards a whole server answered a read in 1.1 s (1.1-1.6), at 35.
+
+## Allocations and inline probes
+
+**Measured** once, with `perf` on one of three servers under fio at depth 128, on a loaded host. A 4 KiB write took 14 µs of user time and 4 µs in the kernel.
+
+| Share of the server's samples | Writes | Reads |
+|---|---|---|
+| Functions of the store | 39% | 22% |
+| `malloc` and `free`, for all modules | 6% | 0.6% |
+| Coroutines of index lookups, for probes and reads | 0.8% | 2.4% |
+
+No function of the store has over 4%, and the largest are those that first touch a leaf, a page or the bitmap. So index updates without `malloc` could gain
+5% at most, and a synchronous lookup 2%, against an earlier estimate of two times. Neither was built.

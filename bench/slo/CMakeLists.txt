@@ -3,7 +3,12 @@ target_include_directories(slo_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tools)
 target_link_libraries(slo_benchmark PRIVATE fedpool_simulated_cluster)
 
 add_test(NAME write_overload_is_relieved COMMAND slo_benchmark ${PROJECT_SOURCE_DIR}/tests/scenarios/write_cost.json)
-set_tests_properties(write_overload_is_relieved PROPERTIES PASS_REGULAR_EXPRESSION "window=4 missed=0 ")
+set_tests_properties(write_overload_is_relieved PROPERTIES PASS_REGULAR_EXPRESSION
+                     "window=1 missed=0 .*window=2 missed=0 .*window=3 missed=0 .*window=4 missed=0 ")
+# Only log devices also meet the first window, in which no replica has moved yet.
+add_test(NAME log_devices_prevent_write_overload
+         COMMAND slo_benchmark --log-devices ${PROJECT_SOURCE_DIR}/tests/scenarios/write_cost.json)
+set_tests_properties(log_devices_prevent_write_overload PROPERTIES PASS_REGULAR_EXPRESSION " missed=0/30 ")
 
 # The limits on time that the runs on real processes drop with --untimed.
 if(NOT FEDPOOL_SANITIZERS)

@@ -149,7 +149,8 @@ Task<Status> ExtentCopier::store_batch(const MergedExtents& batch, const store::
   co_return absl::OkStatus();
 }
 
-Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::BlockData& data, shaper::Permit permit) {
+Task<Status> ExtentCopier::write_batch(const MergedExtents& batch, const store::BlockData& data,
+                                       shaper::Permit permit) {
   if (!member_.has_config(sources_.quorum->get_config().number()) || member_.is_deleted(object_id_.volume_id)) {
     co_return absl::AbortedError("the config or the volume changed");
   }

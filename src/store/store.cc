@@ -75,9 +75,11 @@ class DeviceStore final : public Store {
       const ByteSpan block = ByteSpan(write.data).subspan(to_byte_count(index), kBlockBytes);
       record.checksums.push_back(keyed_checksum_.compute_checksum(block, write.checksums[index]));
     }
-    return pipeline_.submit_change(
-        {.record = std::move(record), .data = std::move(write.data), .is_deferrable = write.is_deferrable, .link_sources = std::move(write.link_sources)},
-        {write.is_only_copy, std::move(write.handle_durable)});
+    return pipeline_.submit_change({.record = std::move(record),
+                                    .data = std::move(write.data),
+                                    .is_deferrable = write.is_deferrable,
+                                    .link_sources = std::move(write.link_sources)},
+                                   {write.is_only_copy, std::move(write.handle_durable)});
   }
 
   void expedite_writes() override { pipeline_.expedite_changes(); }

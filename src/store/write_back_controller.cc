@@ -55,10 +55,10 @@ double WriteBackController::compute_fill_fraction() const {
          geometry_.capacity_blocks;
 }
 
-bool WriteBackController::is_half_empty() const { 
+bool WriteBackController::is_half_empty() const {
   // An oversold device cannot spare the time for contiguity while strays cost less.
   return compute_fill_fraction() < (options_.is_oversold() ? kMinUrgentFillFraction : kMinFillFraction);
- }
+}
 
 bool WriteBackController::does_log_overwrites() const {
   return options_.uses_write_back && (geometry_.has_log_device() || !is_half_empty());

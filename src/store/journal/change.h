@@ -19,8 +19,8 @@ struct Change {
   struct Completion {
     Condition finished;
     Status status;
-    bool needs_confirmation = false;        // See BlockWrite::is_only_copy.
-    bool is_awaiting_tail = false;  // Of a later commit. `finished` is also notified when this is set.
+    bool needs_confirmation = false;  // See BlockWrite::is_only_copy.
+    bool is_awaiting_tail = false;    // Of a later commit. `finished` is also notified when this is set.
   };
 
   JournalRecord record;

@@ -205,7 +205,8 @@ bool CommitPipeline::can_start_commit() const {
   // Commits beyond the parallelism of the device would queue there, whereas changes that wait here share a request.
   const bool is_large =
       !waiting_changes_.empty() && waiting_changes_.get_first().data.size() >= to_byte_count(kMaxCommitBlocks);
-  return is_large || count_commits_in_flight() < std::clamp<size_t>(options_.profile.get_parallelism(), 1, kMaxSmallCommitsInFlight);
+  return is_large || count_commits_in_flight() <
+                         std::clamp<size_t>(options_.profile.get_parallelism(), 1, kMaxSmallCommitsInFlight);
 }
 
 Growth CommitPipeline::sum_pending_growth() const {

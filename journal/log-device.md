@@ -1,0 +1,49 @@
+# A log device
+
+Continues [store-cells](store-cells.md) and [sold-write-cost](sold-write-cost.md). Figures are **simulated**, one run each. Log devices are emulated with
+1% of the disk's size and the same speed.
+
+## Problem
+
+A full disk writes each block twice, to its log and then to its home, so the default cost sells 46% of the nominal IOPS. At 79% of them, `mixed_sizes` scored
+0.645, and its repair never ended.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| A write-back cache below the store | Not built. It needs a second journal and recovery, and hints that keep the log's dead blocks and tails off the disk. |
+| The whole journal on the log device | Not built. Full pages cost the disk 0.03 to 0.04 units per write, and the ring would tie the log's size to the disk's. |
+| **The log device extends the address space** | Chosen. The index names its blocks like any others, so commits, write-backs and replay are unchanged. |
+
+Recovery scans the whole log, which is therefore limited to 128 MiB, twice the largest cache. A tail can then follow the data anywhere. The overwrites of
+a disk with a log device always use the log, so it does not fragment below 55% full either.
+
+The shaper gives a write within its grant a permit at once, because the disk sees that write only later, as a paced write-back. Both devices count for the health.
+
+## Results
+
+| 79% to 80% of the nominal IOPS sold | Without: attainment; longest request | With |
+|---|---|---|
+| `mixed_sizes` | 0.645; 9,977 ms; the repair does not end | **1.0**; 55 ms; repair at 1.8 times its bound |
+| `mixed_small` | 0.958; 108 ms; the repair does not end | 1.0; 24 ms; 1.8 |
+| `write_cost` | 0.467; 1,616 ms | 1.0; 6 ms |
+
+docs/internals/formats.md has the units per write. The target of 1.15 is **missed for 16 KiB at any offset,** which costs 1.24: three of 16 such writes
+cross a cell boundary, and an aged disk has the two cells apart.
+
+## A lost, swapped or stale device
+
+The label has the journal key of the latest start, so a device from another start or store is refused. One from the same start cannot be told by a label
+without a further write per commit. Recovery then finds a prefix of the journal, which is what an old disk has and what the rollback detector sees. Blocks
+that were in the log, or have left it since, fail their checksums and are repaired. The simulator's focus `log_devices` has these faults.
+
+Each device decides by itself whether a read error means a bad block. Judged as one device, a log device that fails as a whole would have lost its tails
+as unreadable blocks, and with them acknowledged writes.
+
+## Wrong guesses
+
+- **That the rule which spares free cells for the log should apply whenever overwrites use the log.** With a log device that is from the first write, so
+  random first writes stopped reserving cells, and a scan cost 1.58 instead of 0.95.
+- **That nothing stays in the log.** A crash leaves blocks there, and so does a link. They would have filled it for good. `LogEvacuator` moves them.
+  It first failed silently under a small memory limit, because a move needs its index page until the relocation.

@@ -12,6 +12,7 @@
 #include "base/server_ref.h"
 #include "cli/output.h"
 #include "membership/server_record.h"
+#include "pool/snapshots/snapshot_space.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/state/late_requests.h"
 
@@ -258,13 +259,15 @@ std::string format_text(const admin::DrainStatus& status) {
 }
 
 std::string format_text(const proto::PoolTarget& target) {
-  return fmt::format("{}, {} IOPS ({}% writes{}), p99 {}, {} {}{}\n", format_size(target.capacity_bytes()),
-                     format_count(target.iops()), target.write_percent(),
-                     target.request_bytes() == 0 ? "" : ", requests of " + format_size(target.request_bytes()),
-                     format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies",
-                     target.max_iops() + target.max_bandwidth() == 0
-                         ? ""
-                         : ", " + pool::format_limits(target.max_iops(), target.max_bandwidth()));
+  return fmt::format(
+      "{}, {} IOPS ({}% writes{}), p99 {}, {} {}{}{}\n", format_size(target.capacity_bytes()),
+      format_count(target.iops()), target.write_percent(),
+      target.request_bytes() == 0 ? "" : ", requests of " + format_size(target.request_bytes()),
+      format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies",
+      target.snapshot_limit_bytes() == 0 ? "" : ", snapshots up to " + format_size(target.snapshot_limit_bytes()),
+      target.max_iops() + target.max_bandwidth() == 0
+          ? ""
+          : ", " + pool::format_limits(target.max_iops(), target.max_bandwidth()));
 }
 
 std::string format_text(const proto::PoolStatus& pool) {
@@ -283,6 +286,13 @@ std::string format_text(const proto::PoolStatus& pool) {
   add_late_rows(summary, "Late in 30s", pool.late_requests());
   if (!pool.labels().empty()) summary.add_row({"Labels", pool::format_labels(pool.labels())});
   summary.add_row({"Volumes", format_committed_value(pool, format_names(volumes))});
+  if (pool.snapshot_count() > 0 || pool.snapshot_granted_bytes() > 0) {
+    summary.add_row(
+        {"Snapshots", fmt::format("{}; {} used, {} granted, limit {}", format_count(pool.snapshot_count()),
+                                  admin::has_used_bytes(pool) ? format_size(pool.snapshot_used_bytes()) : "?",
+                                  format_size(pool.snapshot_granted_bytes()),
+                                  format_size(pool::get_snapshot_limit(pool.target())))});
+  }
   summary.add_row({"Manager", pool.manager().empty() ? "none" : pool.manager()});
   summary.add_row({"Voters", format_names(voters)});
   summary.add_row({"Members", format_names(pool.members())});
@@ -339,6 +349,18 @@ std::string format_text(const std::vector<admin::VolumeInfo>& volumes) {
   Table table({"NAME", ">SIZE", "EXPORT"});
   for (const admin::VolumeInfo& volume : volumes) {
     table.add_row({volume.pool_name + "/" + volume.volume_name, format_size(volume.size_bytes), volume.export_name});
+  }
+  return table.format_rows();
+}
+
+std::string format_text(const std::vector<admin::SnapshotInfo>& snapshots) {
+  Table table({"NAME", "TIME", ">SIZE", "STATE", "EXPORT"});
+  for (const auto& [name, record] : snapshots) {
+    table.add_row({name.to_short_string(), admin::format_unix_seconds(record.unix_time_ms() / 1000),
+                   format_size(record.size_bytes()),
+                   admin::get_snapshot_state_name(record) + (record.is_expendable() ? ",expendable" : "") +
+                       (record.is_held() ? ",held" : ""),
+                   name.to_string()});
   }
   return table.format_rows();
 }

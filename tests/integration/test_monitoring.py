@@ -80,6 +80,7 @@ def test_metrics_are_well_formed_and_documented(cluster: LocalCluster) -> None:
 
     wait_until(cause_late_request, "the series of the late requests")
     handle.shutdown()
+    cluster.cli.run("snapshot", "create", "db/disk@first")
     metrics = "".join(cluster.fetch_text(path) for path in ("/metrics", "/metrics/servers", "/metrics/gateway"))
     subprocess.run([PROMETHEUS_DIRECTORY / "promtool", "check", "metrics"], input=metrics, text=True, check=True)
     exported, documented, alerted = (

@@ -17,7 +17,8 @@ Task<Status> inflate_store(LinuxRuntime& runtime, std::string path, SyntheticLay
   FEDPOOL_CO_RETURN_IF_ERROR(existing.status());
   if (!*existing) co_return absl::FailedPreconditionError(path + " has no store");
   Superblock superblock = **existing;
-  const auto state = co_await recover_state(runtime, **device, superblock, /*memory_limit_bytes=*/0);
+  const auto state =
+      co_await recover_state(runtime, **device, /*log_device=*/nullptr, superblock, /*memory_limit_bytes=*/0);
   FEDPOOL_CO_RETURN_IF_ERROR(state.status());
   for (const auto& [object_id, object] : (*state)->index.get_objects()) {
     const ExtentSummary& summary = object->leaves.get_summary();

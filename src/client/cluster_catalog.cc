@@ -79,7 +79,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
       const std::string unique_id = make_unique_volume_id(PoolId{task.pool_id()}, VolumeId{layout.volume_id()});
       Result<VolumePtr> volume =
           co_await find_known_volume({task.pool_name(), layout.name(), unique_id}, layout.size_bytes());
-      if (volume.ok()) volumes[index] = *std::move(volume);
+      if (volume.ok()) volumes[index] = *volume;
       co_return volume.status();
     };
     FEDPOOL_CO_RETURN_IF_ERROR(

@@ -172,7 +172,7 @@ Task<Status> History::load_control() {
       co_await writer_.get_reader()(kControlBlock, QuorumRead::Mode::kData, kMaxVersion);
   Result<ControlBlock> control = contents.ok() ? ControlBlock() : Result<ControlBlock>(contents.status());
   if (contents.ok() && !contents->data.empty()) control = ControlBlock::decode(contents->data);
-  if (control.ok()) control_ = *std::move(control);
+  if (control.ok()) control_ = *control;
   if (!absl::IsDataLoss(control.status())) co_return control.status();
   // No write is preserved from now on, so the cuts must not return with a copy that becomes readable again.
   FEDPOOL_COVER("snapshot.control_block_lost");

@@ -132,6 +132,10 @@ small disks. The trials above had missed that, because they changed the nearly f
 The remaining misses are in the first window, as with the old store: the small disks are 99% full, and need 106% of their time until replicas leave.
 The price is that such disks fragment up to 70% full instead of 55%.
 
+Of the generated seeds 6000 to 6095 with `--nominal`, 21 are full but not aged. They missed 100 of 1,200 windows before this change, and 84 with it and the
+next one, in a build in which urgent repairs also alternate with write-backs. In that build, seed 6070 missed 35 again and `mixed_small` 37, whose repair now
+advances at the tenants' expense. Without the next change they missed 41 each. Single runs of such overloaded fleets differ by a factor of two or three.
+
 ## Repair pieces without a tail
 
 A disk below 1,333 IOPS is repaired in pieces of 16 KiB, which cost 2 units each: the data at its home, and a tail slot. A commit that has only such pieces now

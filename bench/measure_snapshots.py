@@ -127,9 +127,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="fedpool, in one directory with nbd_load")
     parser.add_argument("--cases", nargs="+", choices=list(CASES), default=list(CASES))
+    parser.add_argument("--servers", type=int, default=12)
+    parser.add_argument("--disk-size", default="15TB", help="smaller disks give a volume more shards")
     arguments = parser.parse_args()
+    flags = ("--uncapped", f"--capacity={arguments.disk_size}")
     for name in arguments.cases:
-        with run_local_cluster(arguments.binary, 12, 4, "--uncapped", "--capacity=15TB") as cluster:
+        with run_local_cluster(arguments.binary, arguments.servers, 4, *flags) as cluster:
             CASES[name](cluster)
 
 

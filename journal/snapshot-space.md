@@ -42,3 +42,22 @@ One creation, deletion and cleanup makes six servers send 165 KB instead of 62 K
 snapshots it is 464 KB instead of 444 KB.
 
 A control block, 4 KiB per volume and shard, is not counted. It stays in the undo allowance.
+
+Real processes, from `bench/measure_snapshots.py`: the test build, sparse disks, and all processes on four cores of a host with a load average
+above 100. Creations run under 1,000 verified requests a second, and include about 27 ms for starting the command.
+
+| Case | Target | Result |
+|---|---|---|
+| `snapshot create`, 100 GiB in 1 shard | 100 ms | Median 69 ms, at most 117; no missed window at a p99 of 50 ms |
+| 40 TB in 136 shards, 12 servers | 2 s | The first 331 ms, later ones 120; no missed window |
+| 40 TB in 1,356 shards, 92 servers | 2 s | The first 2.9 s, later ones 0.5 s. Three missed windows: the load's write p99 was 369 ms. |
+| Overwrites of preserved blocks, 256 snapshots against none | 5% | 8,182 against 7,765 IOPS, and 134 against 130 us of CPU; passes vary by 20% |
+| Reads | 5% | 14,883 against 15,154 IOPS, and 62 against 63 us |
+| First overwrites | | Half the IOPS, and 1.6 to 2 times the CPU |
+| Listing 1 GiB of changes in 1 TiB | 2 s | 0.25 s for writes of 64 KiB, and 0.5 s for 4 KiB |
+
+- **A volume's first snapshot waits for its allowances:** one commit per 16 shards, and then the awards. Sending the awards from the pass that
+  commits the allowance, instead of the next one, took an idle volume of 1,356 shards from 2.0 to 2.9 s to 1.7 to 2.4 s (four creations
+  each, in one run). The 85 serial commits remain. An allowance per volume in the catalog would need one.
+- **Every write to a volume with snapshots asks for the version that it replaced.** That took three index lookups, and 11% more CPU in all
+  (114 against 103 us). It now takes one. The host's noise exceeds the remaining difference.

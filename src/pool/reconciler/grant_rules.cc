@@ -44,8 +44,12 @@ AmountGoals get_amount_goals(const ShardEditor& editor) {
   const double requested_fraction =
       index < plan.requested_fractions_size() ? std::max(fraction, plan.requested_fractions(index)) : fraction;
   const double carried_fraction = editor.get_context().get_carried_fraction(index);
-  return {get_amounts(state.make_grant(index, fraction)), get_amounts(state.make_grant(index, requested_fraction)),
-          get_amounts(state.make_grant(index, std::max(requested_fraction, carried_fraction)))};
+  const auto get_goal = [&](double traffic_fraction) {
+    GrantAmounts amounts = get_amounts(state.make_grant(index, traffic_fraction));
+    amounts.snapshot_bytes = editor.get_shard().snapshot_bytes();  // This pass may have changed it.
+    return amounts;
+  };
+  return {get_goal(fraction), get_goal(requested_fraction), get_goal(std::max(requested_fraction, carried_fraction))};
 }
 
 // Returns what the replicas must keep so that the pool still meets its previous target, and charges the rest of their

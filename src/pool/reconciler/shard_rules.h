@@ -27,7 +27,7 @@ void update_replicas(ShardEditor& editor);
 void update_standbys(ShardEditor& editor);
 // Gives a share of the reads to the replica that has acquired its IOPS, and keeps the sum of the shares at 0.
 void update_read_shares(ShardEditor& editor);
-// Records how much snapshot space the replicas need. Their grants follow once that is committed.
+// Records how much snapshot space the replicas need.
 void update_snapshot_allowance(ShardEditor& editor);
 // Awards, resizes and releases grants until each ledger agrees with the shard's records and the plan.
 void update_ledgers(ShardEditor& editor);

@@ -43,7 +43,7 @@ Two wrong guesses:
 - With requests of 4 KiB, no width missed a window, even at 91% sold. Such requests take much less of a device than the unit that they
   are charged. Those runs nearly made us choose 8 for all.
 - We expected the order of the shaper to protect the other tenants from a volume that is too narrow. They missed up to 82% of their windows.
-  We did not find out why.
+  The cause was in the shaper; see [the division of rates](rate-division.md).
 
 The gain is therefore large where devices are fast beside the pool's target, and small otherwise: a pool that needs the IOPS of ten
 servers cannot serve them from 24 busy ones. A limit on the IOPS of one volume would allow a smaller width there.

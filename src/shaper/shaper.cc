@@ -42,8 +42,8 @@ constexpr Duration kRepairBacklogLatency = 1ms;
 // A grant's burst absorbs random arrivals. It is small because it delays the requests of other pools.
 constexpr double kGrantBurstUnits = 8;
 constexpr double kGrantBurstSeconds = 0.02;
-// A pool gets spare IOPS while its own requests with a deadline take at most this fraction of its p99 target.
-constexpr double kMaxSpareQueueFraction = 0.25;
+// A pool may exceed its grant with a deadline while its requests that have one take this fraction of its p99 at most.
+constexpr double kMaxBorrowingQueueFraction = 0.25;
 // The fraction of device time that each lower tier gets even if higher tiers could use all of it.
 constexpr double kBackgroundFloor = 0.02;
 // A tenant request that has waited this long in a lower tier may use its pool's grant.
@@ -252,19 +252,20 @@ class DeadlineShaper final : public Shaper {
       // A tenant's whole queue depth may be above its budget, so such requests get the grant that would go unused.
       if (pool.grant_bucket.get_balance(now) < get_burst_units(pool)) return kBestEffort;
     }
+    // Borrowed requests delay other pools, and the spare IOPS do not exist if requests cost more than they are charged.
+    const bool may_borrow = pool.queues[kGranted].get_service_time() <= pool.share.p99 * kMaxBorrowingQueueFraction;
     // A pool with a backlog above its grant would take the spare IOPS that the others need for their random peaks. Its
     // light volumes have priority for the grant, also over the overdue requests.
     if (PoolQueue& backlog = pool.queues[kAboveGrant]; backlog.get_request_count() > 0) {
-      const bool is_light = pool.share.iops > 0 && backlog.try_charge_light_volume(
-                                                       request.volume_id, from_seconds(units / pool.share.iops), now);
+      const bool is_light =
+          may_borrow && pool.share.iops > 0 &&
+          backlog.try_charge_light_volume(request.volume_id, from_seconds(units / pool.share.iops), now);
       return pool.grant_bucket.try_consume(units, now, is_light ? kGrantBurstUnits + get_burst_units(pool) : 0)
                  ? kGranted
                  : kAboveGrant;
     }
     if (pool.grant_bucket.try_consume(units, now)) return kGranted;
-    // Requests may cost more than they are charged, and the spare IOPS then do not exist.
-    const bool may_use_spare = pool.queues[kGranted].get_service_time() <= pool.share.p99 * kMaxSpareQueueFraction;
-    return may_use_spare && spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
+    return may_borrow && spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
   }
 
   [[nodiscard]] Duration get_batch_delay(const Pool& pool, Tier tier, uint64_t write_bytes) const {

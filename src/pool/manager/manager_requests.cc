@@ -23,6 +23,14 @@ constexpr Duration kEvictionTimeout = 4s;
 constexpr Duration kEvictionPollInterval = 100ms;
 constexpr size_t kMaxListedNameCount = 8;
 
+void add_narrow_volume_warning(std::string& warning, const std::vector<std::string>& volume_names) {
+  if (volume_names.empty()) return;
+  warning += fmt::format(
+      "{}these volumes have too few shards to take all of the new IOPS by themselves, and may then miss the p99: {}; "
+      "copy such a volume to a new one, or give it --max-iops",
+      warning.empty() ? "" : "; ", format_name_list(volume_names, kMaxListedNameCount));
+}
+
 }  // namespace
 
 // A volume that is allocated right after its pool has grown should be striped over the new shards too.
@@ -205,7 +213,9 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   for (ShardProgress& progress : context_.observations.shards) progress.replica_auctions = {};
   // A request without an identifier only reads the target.
   if (request.request_id() == 0) co_return response;
-  const Confirmation confirmation = co_await confirm_catalog(context_);
+  Confirmation confirmation = co_await confirm_catalog(context_);
+  if (confirmation.ok() && request.has_iops())
+    add_narrow_volume_warning(*confirmation, list_narrow_volumes(context_.state, get_device_iops()));
   co_return make_response<proto::SetPoolTargetRequest>(confirmation, std::move(response));
 }
 

@@ -10,8 +10,8 @@ namespace {
 
 // Random arrivals at exactly the promised rate would otherwise reach any burst in time.
 constexpr double kBudgetTolerance = 1.05;
-// Beyond this burst, the latency target does not apply.
-constexpr Duration kTimelyBurstTime = 250ms;
+// Beyond this burst, the latency target does not apply, as in a gateway.
+constexpr Duration kTimelyBurstTime = 100ms;
 // An excess over a limit is repaid in about this time. It is twice the delay of the feedback, which avoids oscillation.
 constexpr Duration kRepaymentTime = 4s;
 constexpr double kMaxRepaymentFraction = 0.5;

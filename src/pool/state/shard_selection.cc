@@ -18,6 +18,8 @@ namespace {
 constexpr size_t kMinWidth = 8;
 // The part of a device that a volume may use beyond the grants of its pool.
 constexpr double kUngrantedDeviceFraction = 0.05;
+// A volume is too narrow if it can take less than this fraction of the IOPS that it may get.
+constexpr double kMinCarriedFraction = 0.7;
 constexpr double kFractionTolerance = 1e-9;
 
 // By server: the fraction of the pool's requests that its replicas can serve.
@@ -66,7 +68,40 @@ bool try_reserve_traffic(TrafficLimits& limits, const proto::ShardRecord& shard,
   return true;
 }
 
+// Returns the fraction of the pool's requests that `volume` can take, if they are uniform over it.
+double compute_carried_fraction(const ReplicatedState& state, const TrafficLimits& limits,
+                                const proto::VolumeLayout& volume) {
+  absl::flat_hash_map<ServerId, double> row_counts;
+  double stripe_count = 0;
+  for (const proto::VolumeSegment& segment : volume.segments()) {
+    const auto row_count = static_cast<double>(segment.row_count());
+    for (const uint32_t index : replication::list_shard_indices(segment)) {
+      stripe_count += row_count;
+      for (const proto::GrantRecord* replica : list_final_replicas(state.get_shards()[index]))
+        row_counts[get_server_id(replica->server())] += row_count;
+    }
+  }
+  if (stripe_count <= kMinWidth) return 1;
+  double fraction = 1;
+  for (const auto& [server_id, row_count] : row_counts)
+    fraction = std::min(fraction, limits.at(server_id) * stripe_count / row_count);
+  return fraction;
+}
+
 }  // namespace
+
+std::vector<std::string> list_narrow_volumes(const ReplicatedState& state, const DeviceIops& device_iops) {
+  const TrafficLimits limits = compute_traffic_limits(state, device_iops);
+  const uint64_t pool_iops = state.get_target().iops();
+  std::vector<std::string> names;
+  for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
+    const uint64_t iops = volume.max_iops() > 0 ? std::min(pool_iops, volume.max_iops()) : pool_iops;
+    if (compute_carried_fraction(state, limits, volume) * static_cast<double>(pool_iops) <
+        kMinCarriedFraction * static_cast<double>(iops))
+      names.push_back(volume.name());
+  }
+  return names;
+}
 
 std::vector<uint64_t> select_volume_shards(const ReplicatedState& state, const DeviceIops& device_iops,
                                            const proto::VolumeLayout& volume, uint64_t added_bytes,

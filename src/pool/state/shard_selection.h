@@ -3,6 +3,7 @@
 // Chooses the shards over which a volume is striped, as a pure function. See journal/volume-width.md.
 
 #include <map>
+#include <string>
 #include <vector>
 
 #include "pool/state/replicated_state.h"
@@ -21,5 +22,9 @@ using DeviceIops = std::map<ServerId, double>;
 std::vector<uint64_t> select_volume_shards(const ReplicatedState& state, const DeviceIops& device_iops,
                                            const proto::VolumeLayout& volume, uint64_t added_bytes,
                                            std::vector<uint64_t> free_bytes);
+
+// Returns the names of the volumes that are much too narrow for the present target, by the first rule above. Omits
+// those that have too few stripes for a choice of their width, or a limit that they can reach.
+std::vector<std::string> list_narrow_volumes(const ReplicatedState& state, const DeviceIops& device_iops);
 
 }  // namespace fedpool::pool

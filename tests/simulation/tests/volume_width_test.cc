@@ -51,5 +51,20 @@ TEST_F(VolumeWidth, UnavailableShardBlocksOnlyTheVolumesThatTheStatusNames) {
   check_blocked_volumes(cluster.run_task(cluster.get_admin().get_pool("db")).value());
 }
 
+TEST_F(VolumeWidth, RaisedTargetNamesTheVolumesThatCannotTakeIt) {
+  const auto get_warning = [&](uint64_t iops) {
+    admin::TargetChange change;
+    change.set_iops(iops);
+    std::string warning;
+    EXPECT_OK(cluster.run_task(cluster.get_admin().set_pool_target("db", change, &warning)));
+    return warning;
+  };
+  EXPECT_EQ(get_warning(1200), "");
+  proto::VolumeSettings settings;
+  settings.set_max_iops(1000);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_volume("db", get_volume_name(0), settings)));
+  EXPECT_THAT(get_warning(100'000), testing::HasSubstr("may then miss the p99: volume-1, volume-2"));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -161,6 +161,7 @@ TEST_P(PoolOnManyGateways, MeetsItsPromiseWithShiftingDemand) {
   const PoolId pool_id = create_pool({.iops = 1000, .p99 = 25ms});
   create_pool({.name = "noisy", .iops = 600, .p99 = 100ms});
   std::vector<client::Volume*> volumes;
+  volumes.reserve(kGatewayCount);
   for (size_t index = 0; index < kGatewayCount; ++index) volumes.push_back(&add_volume(index, "db", 256 * kKiB));
   TimedLoad noise(*cluster);
   client::Volume& noisy_volume = add_volume(kGatewayCount, "noisy");

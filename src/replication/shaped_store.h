@@ -50,13 +50,13 @@ class ShapedStore {
   Task<Status> run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count, Task<Status> operation,
                                VolumeId volume_id = {});
 
- private:
-  static constexpr size_t kMaxConcurrentPieces = 16;
-
   Task<Result<shaper::Permit>> acquire_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
-                                              VolumeId volume_id) {
+                                              VolumeId volume_id = {}) {
     return shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_repair_urgent_, volume_id});
   }
+
+ private:
+  static constexpr size_t kMaxConcurrentPieces = 16;
 
   Scheduler& scheduler_;
   store::BlockStore& store_;

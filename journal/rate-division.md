@@ -2,7 +2,7 @@
 
 Each gateway gave a pool its whole budget, and all volumes of a gateway shared one queue for it. Three things followed:
 
-- A tenant on 12 gateways raised a bystander's p99 from 49 to 392 ms (real, four disks of 300 IOPS, target 100 ms).
+- A tenant on 12 gateways raised a bystander's p99 from 49 to 392 ms (real, four disks of 300 IOPS, target 100 ms). It was 93 ms before the last change below.
 - A busy volume raised the p99 of a quiet one to 700 ms (simulated). All of these requests counted as above the budget, so the pool reported no miss.
 - Nothing limited a pool, so tiers could not be sold.
 
@@ -77,3 +77,9 @@ Real, fio and `block_load` for 12 s through three gateways (`tests/integration/t
 
 What remains: when 60% of a limit moves to another gateway, the first one's share lasts until its next report. At 80% of the limit,
 the p99 was then 1 s (simulated). Only exceeding the limit would avoid that.
+
+## Cost elsewhere (simulated)
+
+Generated seeds 7100 to 7115 missed 7 of 1,028 windows before, and 8 with all but the last change of the first table. The further miss (seed 7103)
+is the first second of a noisy tenant's burst on a link that it shares with the victim. It depends on the random phase of that burst:
+with the burst forced to start at once, the victim has 0.8% to 1.0% of its requests late before the change, and 0.8% to 1.1% after it (three seeds each).

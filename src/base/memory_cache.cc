@@ -61,6 +61,14 @@ void* allocate_uncached_block(size_t byte_count) {
   return memory;
 }
 
+// With hundreds of requests in flight, a free block has left the processor's cache by the time that it is reused.
+void prefetch_block(const void* memory, size_t byte_count) {
+  constexpr size_t kCacheLineBytes = 64;
+  constexpr size_t kMaxPrefetchedBytes = kKiB;
+  for (size_t offset = 0; offset < std::min(byte_count, kMaxPrefetchedBytes); offset += kCacheLineBytes)
+    __builtin_prefetch(static_cast<const char*>(memory) + offset, /*is_write=*/1);
+}
+
 void free_block(void* memory, size_t byte_count) {
   if (!is_huge_page_size(byte_count) || !try_free_to_huge_pages(memory, byte_count)) ::operator delete(memory);
 }
@@ -83,7 +91,9 @@ void* allocate_cached(size_t byte_count) {
   FreeBlock*& first = free_lists[size_class.index];
   if (first == nullptr) return allocate_block(size_class.byte_count);
   cached_bytes -= size_class.byte_count;
-  return std::exchange(first, first->next);
+  FreeBlock* const block = std::exchange(first, first->next);
+  if (first != nullptr) prefetch_block(first, size_class.byte_count);
+  return block;
 }
 
 void free_cached(void* memory, size_t byte_count) {

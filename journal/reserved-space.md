@@ -35,7 +35,8 @@ disk of 64 MiB with 50 grants, so it is only backed by the unsold 2%. That suffi
 
 Without the idle watermark, the last write of each shard stayed uncommitted for good, and two `StandbyData` tests timed out. It is a
 release frame without a reply, so that a member applies it also after a change of the config. It costs one frame per member for
-a write that no other follows within 100 ms. The release joins the confirming journal write that follows within 250 ms.
+a write that no other follows within 100 ms. The release joins the confirming journal write that follows within 250 ms. It has since been
+[deferred](sparse-traffic.md#the-watermark).
 
 ### Failed rewrites accumulate
 

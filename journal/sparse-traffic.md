@@ -1,11 +1,14 @@
 # The cost of sparse traffic
 
-The goal was half of the CPU time and packets per request, with encryption. **Neither was reduced.**
+The goal is half of the CPU time and packets per request, with encryption. The first attempt reduced neither. The
+[second](#second-attempt-a-fleet-of-quiet-shards) removed a sixth of the packets, and less of the CPU time.
+
+## First attempt
 
 `bench/measure_sparse_traffic.py` sends 2,000 requests of 4 KiB a second, half of them writes, to 24 real servers with emulated disks over
 loopback. Three alternating runs on a shared virtual machine with 32 vCPUs:
 
-| Per request | 0.3.0 | This round, with all its changes |
+| Per request | 0.3.0 | The next round, with all its changes |
 |---|---|---|
 | CPU µs, gateway and servers | 591, 419, 423 | 599, 458, 551 |
 | Wake-ups | 6.4, 6.8, 6.7 | 7.1, 7.3, 7.1 |
@@ -31,3 +34,62 @@ Even free encryption would therefore leave three quarters. Half needs fewer mess
 datagrams with our own encryption and congestion control, or reads from one replica under a lease. The first is a second transport with
 security-critical code, which [small-requests](small-requests.md) rejected at a gain of 18%. The second makes safety depend on clocks.
 We built neither, and spent the time on [repair pacing](repair-pacing.md).
+
+## Second attempt: a fleet of quiet shards
+
+The [run on 1,500 servers](full-size-run.md) counted 12 packets and 1.3 ms of CPU time per request. Most shards there get less than ten
+writes a second, so 0.84 of all write frames were followed by a release frame with the watermark. Each cost a packet, an ACK and a wake-up
+of the server. It has no reply, so the link often sent a ping 500 ms later: three more packets.
+
+`measure_sparse_traffic.py --server-count 24 --pool-count 30 --request-rate 300` reproduces those costs. All figures below are from real
+processes. The host had a load of 70 to 160 on 32 vCPUs, and equal binaries differed by up to 30% in CPU time between runs, so the
+versions ran at the same time on the same four CPUs. **The counts are reliable; a CPU difference below 10% is not.**
+
+| Change | Per request, before and after | CPU time |
+|---|---|---|
+| Deferred watermarks without pings, and timers on shared ticks (measured only together) | Packets 13.7 to 11.4. Wake-ups of servers 10.6 to 9.5, of the gateway 5.3 to 4.4. | -11% and -14% in two pairs; between -10% and +6% in three later ones, under more load |
+| The scrub pauses after a pass | Wake-ups of servers 9.8 to 9.3 over 90 s, of which the first pass takes a part | -4% in one pair |
+| The memory cache is freed at most every 2 s, and the CPU clock is read less often | Unchanged | -13%, -11% and -6% |
+| The next free block of that cache is prefetched | Unchanged | Dense writes: 94 to 85 µs (medians of five; 87-101 and 77-94) |
+| All of them, with the features that other changes added meanwhile | Packets 13.7 to 12.2 | -9%, -5% and -2% in 45 s; +3% in the sum of three shorter pairs |
+
+### The watermark
+
+| Option | Result |
+|---|---|
+| A longer timer | Saves nothing for a shard with one write in seconds, and retains the blocks of large writes as long. |
+| A queue in the gateway's channel | A release could follow a later fence, or use the next connection. Both are new cases for the protocol. |
+| **A queue in the link** (`Link::defer_frame`) | The frame keeps its order and ends with its connection, so the protocol sees only a network delay. |
+
+The delay is 10 s divided by the number of blocks, which bounds the product of space and time. Of 371 releases a second, 6.8 packets
+of their own remained. Three cases do not wait. A standby would repeat its hand-off, at three calls each. The history and the control block of
+snapshots free space that a command waits for. The end of an epoch flushes the queue.
+
+The costs: a crashed gateway leaves a longer tail to settle, one write for each shard that it used within 10 s. A release that arrives
+with a read no longer joins the confirmation of its write, so it waits 250 ms for a commit, and on an idle disk takes a journal write.
+
+### What gained nothing
+
+- **Gossip.** Its 580 datagrams per host and second under load, against 150 at rest, were a wrong lead: 400 were the benchmark's echo probe.
+- **Another allocator.** `malloc` and `free` have 10% of the samples in a cold start, probably as the first touch of cold memory. With
+  50 servers that create 100 pools, in three runs:
+
+  | Allocator | CPU ms per server | Anonymous KiB per server | Sparse requests | Dense writes |
+  |---|---|---|---|---|
+  | glibc | 237-272 | 3,330 | 789, 771 µs | 85 µs |
+  | glibc without fast bins, with a larger thread cache | 233-255 | 3,470 | 869, 848 µs | |
+  | jemalloc 5.3 | 223-252 | 4,070 | 769, 858 µs | |
+  | mimalloc 2.0 | 227-254 | 4,860 | 741, 821 µs | 84 µs |
+
+  At most 7% in one phase does not pay for a dependency and a fifth more memory. Huge pages for the heap (801, 815 µs) did not help either.
+- **A first hand-off after 15 s,** to save attempts. It saves no handshake, so a standby now only skips attempts during an overload.
+
+### What stands in the way
+
+- **TCP's ACK of each reply.** The server's ACK rides on its reply. The gateway's leaves alone after 40 ms, and Linux offers no longer
+  delay. That makes the limit 7.5 packets and not 5. Between 300 and 900 requests a second, a further request costs 5.6.
+- **Cold caches.** A wake-up costs 75 to 100 µs, although a dense write needs about 12 µs of a server in all. Of the servers' samples,
+  46% are in the kernel, and no function of ours has 2%. Fewer coroutine frames for a probe would not be measurable, so they remain.
+- **The handshake** was not changed. Its lookups of algorithms are inside libssl 3.0, and the rest is X25519, which forward secrecy needs.
+- **Dense writes** remain far from the roofline. Commits take 26% of a server, the index's leaves 12%, and `malloc` 7%. The rest is
+  spread over about ten coroutine frames and three index lookups per write.

@@ -14,6 +14,7 @@ struct Bottleneck final : rpc::Link {
   explicit Bottleneck(Scheduler& scheduler) : scheduler(scheduler) {}
 
   void send_frame(ByteSpan /*header*/, Buffer /*payload*/) override {}
+  void defer_frame(ByteSpan /*header*/, Duration /*max_delay*/) override {}
   [[nodiscard]] bool is_closed() const override { return false; }
   [[nodiscard]] size_t get_pending_write_bytes() const override { return 0; }
   [[nodiscard]] const Address& get_peer_address() const override { return address; }

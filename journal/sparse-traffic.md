@@ -47,11 +47,11 @@ versions ran at the same time on the same four CPUs. **The counts are reliable; 
 
 | Change | Per request, before and after | CPU time |
 |---|---|---|
-| Deferred watermarks without pings, and timers on shared ticks (measured only together) | Packets 13.7 to 11.4. Wake-ups of servers 10.6 to 9.5, of the gateway 5.3 to 4.4. | -11% and -14% in two pairs; between -10% and +6% in three later ones, under more load |
+| Deferred watermarks without pings, and timers on shared ticks (measured only together) | Packets 13.7 to 11.4. Wake-ups of servers 10.6 to 9.5, of the gateway 5.3 to 4.4. | -12% in the sum of two pairs; -6% in three later ones, under more load |
 | The scrub pauses after a pass | Wake-ups of servers 9.8 to 9.3 over 90 s, of which the first pass takes a part | -4% in one pair |
-| The memory cache is freed at most every 2 s, and the CPU clock is read less often | Unchanged | -13%, -11% and -6% |
+| The memory cache is freed at most every 2 s, and the CPU clock is read less often | Unchanged | -12% in the sum of two pairs; -6% in a longer one |
 | The next free block of that cache is prefetched | Unchanged | Dense writes: 94 to 85 µs (medians of five; 87-101 and 77-94) |
-| All of them, with the features that other changes added meanwhile | Packets 13.7 to 12.2 | -9%, -5% and -2% in 45 s; +3% in the sum of three shorter pairs |
+| All of them, with the features that other changes added meanwhile | Packets 13.7 to 12.2 | -9%, -5% and -2% in 45 s; +7% in the sum of three shorter pairs |
 
 ### The watermark
 
@@ -87,7 +87,7 @@ with a read no longer joins the confirmation of its write, so it waits 250 ms fo
 ### What stands in the way
 
 - **TCP's ACK of each reply.** The server's ACK rides on its reply. The gateway's leaves alone after 40 ms, and Linux offers no longer
-  delay. That makes the limit 7.5 packets and not 5. Between 300 and 900 requests a second, a further request costs 5.6.
+  delay. That makes the limit 7.5 packets and not 5. Between 300 and 900 requests a second, a further request costs 5.7.
 - **Cold caches.** A wake-up costs 75 to 100 µs, although a dense write needs about 12 µs of a server in all. Of the servers' samples,
   46% are in the kernel, and no function of ours has 2%. Fewer coroutine frames for a probe would not be measurable, so they remain.
 - **The handshake** was not changed. Its lookups of algorithms are inside libssl 3.0, and the rest is X25519, which forward secrecy needs.

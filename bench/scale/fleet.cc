@@ -44,7 +44,9 @@ Fleet::Fleet(const FleetOptions& options)
 
 ModelServer& Fleet::add_server(size_t rack_index) {
   const size_t number = options_.has_uniform_racks ? rack_index : servers_.size() / get_rack_count();
-  return servers_.emplace_back(simulation_, rack_index, kGenerations[number % kGenerations.size()]);
+  ModelServer& server = servers_.emplace_back(simulation_, rack_index, kGenerations[number % kGenerations.size()]);
+  if (options_.uplink_gbit_s > 0) server.uplinks = &uplinks_;
+  return server;
 }
 
 void Fleet::start_servers() {

@@ -17,6 +17,7 @@ struct FleetOptions {
   size_t rack_size = 400;
   double sold_fraction = 0.8;
   double host_core_count = 0;      // See ParallelSimulation.
+  double uplink_gbit_s = 0;        // Of each rack, for repairs. 0 is unlimited.
   bool has_uniform_racks = false;  // One generation per rack.
 };
 
@@ -69,6 +70,7 @@ class Fleet {
 
   FleetOptions options_;
   ParallelSimulation simulation_;
+  RackUplinks uplinks_{get_rack_count(), options_.uplink_gbit_s * 1e9 / 8};
   std::deque<ModelServer> servers_;
   std::vector<Address> join_addresses_;
   size_t pool_count_ = 0;

@@ -27,6 +27,9 @@ int main(int argc, char** argv) {
   app.add_option("--host-cores", options.host_core_count,
                  fmt::format("Cores that {} servers share; 0 for no limit", scale::kServersPerHost))
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--uplink-gbit-s", options.uplink_gbit_s,
+                 "The rate that tenants leave on each rack's uplink; 0 for no limit. Adds messages to the first server")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--idle-delay-seconds", idle_delay_seconds,
                  "From the creation of the pools to the second idle measurement")
       ->check(CLI::NonNegativeNumber);

@@ -1,26 +1,31 @@
 #include <absl/container/node_hash_map.h>
 
+#include <cmath>
+#include <deque>
+
 #include "model_server.h"
 #include "replication/config_transitions.h"
+#include "replication/sync_sources.h"
 #include "runtime/condition.h"
 
 namespace fedpool::scale {
 namespace {
 
-constexpr uint64_t kPieceBytes = 16 * kMiB;
+constexpr uint64_t kPieceBytes = 4 * kMiB;
 constexpr Duration kFetchTimeout = 2s;
 
 }  // namespace
 
-// Every shard is full. Under each new config, a replica asks each complete peer for the bytes that it lacks, a piece at
-// a time, so the faster source supplies more. A piece occupies the repair share of the source's device and of its own.
+// Every shard is full. Under each new config, a replica fetches the bytes that it lacks from the complete peers, which
+// it chooses as a real one does. A piece occupies the repair share of the source's device and of its own, and the
+// uplinks between their racks.
 class ModelReplicaHost final : public replication::ReplicaHost {
  public:
   explicit ModelReplicaHost(ModelServer& server) : server_(server) { server.replica_host = this; }
   ~ModelReplicaHost() override { server_.replica_host = nullptr; }
 
   void add_replica(PoolId pool_id, GrantId grant_id, uint64_t capacity_bytes) override {
-    replicas_.try_emplace(grant_id, pool_id, capacity_bytes, Condition(server_));
+    replicas_.try_emplace(grant_id, pool_id, capacity_bytes, Condition(server_), Condition(server_));
   }
 
   Task<> remove_replica(GrantId grant_id) override {
@@ -52,11 +57,25 @@ class ModelReplicaHost final : public replication::ReplicaHost {
   }
 
  private:
+  struct Source {
+    GrantId grant_id;
+    size_t node_index;
+    double fetch_weight = 0;  // 0 until it has answered.
+    size_t pending_count = 0;
+  };
+
+  struct Answer {
+    TimePoint done_time;
+    double fetch_weight;
+  };
+
   struct Replica {
     PoolId pool_id;
     uint64_t capacity_bytes;
     Condition answered;
-    std::map<GrantId, TimePoint> source_done_times;  // The answers that are not processed yet.
+    Condition sources_changed;
+    std::deque<Source> sources;
+    std::map<uint64_t, Answer> answers;  // By fetch number. Those that are not processed yet.
     uint64_t unrequested_bytes = 0;
     replication::ReplicaStatus status;
     TaskScope sync;
@@ -68,6 +87,8 @@ class ModelReplicaHost final : public replication::ReplicaHost {
     if (entry == replicas_.end() || config.number() <= entry->second.status.config_number) return;
     Replica& replica = entry->second;
     replica.sync.cancel_all();
+    replica.sources.clear();
+    replica.answers.clear();
     replica.status.config_number = config.number();
     replica.status.is_current |= joined_number <= config.converged_number();
     const bool is_comparing = replication::is_comparing(config);
@@ -80,64 +101,104 @@ class ModelReplicaHost final : public replication::ReplicaHost {
       replica.unrequested_bytes = replica.capacity_bytes - stored_bytes;
       for (const proto::ShardMember& source : config.replicas()) {
         if (replication::is_sync_pending(config) && !is_comparing && GrantId{source.grant_id()} != grant_id) {
-          replica.sync.spawn(sync_from_source(grant_id, replica, source));
+          replica.sources.push_back({GrantId{source.grant_id()}, Node::parse_index(source.server().address())});
+          replica.sync.spawn(contact_source(grant_id, replica, replica.sources.back()));
         }
+      }
+      if (!replica.sources.empty() && replica.unrequested_bytes > 0) {
+        for (uint64_t count = 0; count < replication::kConcurrentFetchCount; ++count)
+          replica.sync.spawn(fetch_pieces(grant_id, replica));
       }
     }
     listener_(PoolId{config.pool_id()}, grant_id);
   }
 
-  Task<> sync_from_source(GrantId grant_id, Replica& replica, proto::ShardMember source) {
-    replication::ReplicaStatus& status = replica.status;
-    for (bool has_answered = false; status.synced_number != status.config_number;) {
-      const uint64_t piece_bytes =
-          has_answered ? std::min(kPieceBytes * server_.copy_speedup, replica.unrequested_bytes) : 0;
-      // Another source has the last piece, and may still fail.
-      if (has_answered && piece_bytes == 0) co_await sleep_for(server_, kFetchTimeout);
-      replica.unrequested_bytes -= piece_bytes;
-      has_answered = co_await fetch_piece(grant_id, replica, source, piece_bytes);
-      if (!has_answered) {
-        replica.unrequested_bytes += piece_bytes;
+  // Asks the source for no bytes, until it shows that it is complete, and again after each failure.
+  Task<> contact_source(GrantId grant_id, Replica& replica, Source& source) {
+    while (replica.status.synced_number != replica.status.config_number) {
+      if (source.fetch_weight > 0) {
+        co_await replica.sources_changed.wait();
+      } else if (co_await fetch_piece(grant_id, replica, source, 0)) {
+        replica.sources_changed.notify_all();
+      }
+    }
+  }
+
+  Task<> fetch_pieces(GrantId grant_id, Replica& replica) {
+    while (replica.status.synced_number != replica.status.config_number) {
+      const auto source = std::ranges::min_element(replica.sources, {}, [](const Source& other) {
+        return other.fetch_weight > 0 ? replication::compute_fetch_cost(other.pending_count, other.fetch_weight)
+                                      : INFINITY;
+      });
+      const uint64_t piece_bytes = std::min(kPieceBytes * server_.copy_speedup, replica.unrequested_bytes);
+      if (source->fetch_weight == 0 || piece_bytes == 0) {
+        co_await replica.sources_changed.wait();
         continue;
       }
-      status.copied_bytes += piece_bytes;
-      status.used_bytes = server_.disk.replica_bytes[grant_id] += piece_bytes;
-      if (status.used_bytes < replica.capacity_bytes || status.synced_number == status.config_number) continue;
-      status.synced_number = status.config_number;
-      status.is_current = true;
-      listener_(replica.pool_id, grant_id);
+      replica.unrequested_bytes -= piece_bytes;
+      ++source->pending_count;
+      const bool has_answered = co_await fetch_piece(grant_id, replica, *source, piece_bytes);
+      --source->pending_count;
+      if (has_answered) continue;
+      replica.unrequested_bytes += piece_bytes;
+      source->fetch_weight = 0;
+      replica.sources_changed.notify_all();
     }
+  }
+
+  void store_piece(GrantId grant_id, Replica& replica, uint64_t piece_bytes) {
+    replication::ReplicaStatus& status = replica.status;
+    status.copied_bytes += piece_bytes;
+    status.used_bytes = server_.disk.replica_bytes[grant_id] += piece_bytes;
+    if (status.used_bytes < replica.capacity_bytes || status.synced_number == status.config_number) return;
+    status.synced_number = status.config_number;
+    status.is_current = true;
+    listener_(replica.pool_id, grant_id);
   }
 
   // Returns false if the source is silent, is incomplete or has a newer config.
-  Task<bool> fetch_piece(GrantId grant_id, Replica& replica, const proto::ShardMember& source, uint64_t piece_bytes) {
-    const GrantId source_id{source.grant_id()};
-    const auto serve_piece = [=, requester_index = server_.get_index(), config_number = replica.status.config_number](
-                                 ModelReplicaHost& host, Replica& source_replica) {
+  Task<bool> fetch_piece(GrantId grant_id, Replica& replica, Source& source, uint64_t piece_bytes) {
+    const auto serve_piece = [=, source_id = source.grant_id, fetch_number = ++fetch_count_,
+                              requester_index = server_.get_index(), requester_rack = server_.rack_index,
+                              config_number = replica.status.config_number](ModelReplicaHost& host,
+                                                                            Replica& source_replica) {
       if (config_number < source_replica.status.config_number) return;
       if (host.server_.disk.replica_bytes[source_id] < source_replica.capacity_bytes) return;
-      host.send_to_replica(requester_index, MessageKind::kStream, grant_id,
-                           [source_id, done_time = host.reserve_device(piece_bytes, host.server_.repair_read_time)](
-                               ModelReplicaHost&, Replica& requester) {
-                             requester.source_done_times[source_id] = done_time;
-                             requester.answered.notify_all();
-                           });
+      const Answer answer{host.reserve_device(piece_bytes, host.server_.repair_read_time),
+                          host.server_.generation.profile.iops};
+      const auto send_answer = [=](ModelServer& sender, TimePoint uplink_done_time) {
+        send_to_replica(
+            sender, requester_index, MessageKind::kStream, grant_id, [=](ModelReplicaHost&, Replica& requester) {
+              requester.answers[fetch_number] = {std::max(answer.done_time, uplink_done_time), answer.fetch_weight};
+              requester.answered.notify_all();
+            });
+      };
+      const size_t source_rack = host.server_.rack_index;
+      if (host.server_.uplinks == nullptr || piece_bytes == 0 || source_rack == requester_rack)
+        return send_answer(host.server_, {});
+      host.server_.send_message(RackUplinks::kOwnerIndex, MessageKind::kStream, 0, [=](Node& node) {
+        auto& owner = static_cast<ModelServer&>(node);
+        send_answer(owner, owner.uplinks->reserve_uplinks(source_rack, requester_rack, piece_bytes / owner.copy_speedup,
+                                                          owner.get_time()));
+      });
     };
-    const size_t source_index = Node::parse_index(source.server().address());
-    replica.source_done_times.erase(source_id);
-    send_to_replica(source_index, server_.use_link(source_index), source_id, serve_piece);
+    const uint64_t fetch_number = fetch_count_;
+    send_to_replica(server_, source.node_index, server_.use_link(source.node_index), source.grant_id, serve_piece);
     const TimePoint deadline = server_.get_time() + kFetchTimeout;
     const TimePoint own_done_time = reserve_device(piece_bytes, server_.repair_write_time);
-    while (!replica.source_done_times.contains(source_id)) {
+    while (!replica.answers.contains(fetch_number)) {
       if (!co_await replica.answered.wait_until(deadline)) co_return false;
     }
-    if (piece_bytes > 0) co_await sleep_until(server_, std::max(replica.source_done_times[source_id], own_done_time));
+    const Answer answer = replica.answers.extract(fetch_number).mapped();
+    source.fetch_weight = answer.fetch_weight;
+    if (piece_bytes > 0) co_await sleep_until(server_, std::max(answer.done_time, own_done_time));
+    store_piece(grant_id, replica, piece_bytes);
     co_return true;
   }
 
-  void send_to_replica(size_t node_index, MessageKind kind, GrantId grant_id,
-                       std::function<void(ModelReplicaHost&, Replica&)> function) {
-    server_.send_message(node_index, kind, 0, [grant_id, function = std::move(function)](Node& node) {
+  static void send_to_replica(ModelServer& sender, size_t node_index, MessageKind kind, GrantId grant_id,
+                              std::function<void(ModelReplicaHost&, Replica&)> function) {
+    sender.send_message(node_index, kind, 0, [grant_id, function = std::move(function)](Node& node) {
       ModelReplicaHost* host = static_cast<ModelServer&>(node).replica_host;
       if (host != nullptr && host->replicas_.contains(grant_id)) function(*host, host->replicas_.at(grant_id));
     });
@@ -152,6 +213,7 @@ class ModelReplicaHost final : public replication::ReplicaHost {
 
   ModelServer& server_;
   TimePoint device_idle_time_;
+  uint64_t fetch_count_ = 0;
   std::function<void(PoolId, GrantId)> listener_;
   absl::node_hash_map<GrantId, Replica> replicas_;
 };

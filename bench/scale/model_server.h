@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "base/task_scope.h"
 #include "parallel_simulation.h"
@@ -17,6 +18,31 @@ struct Generation {
 
   // Bytes per second. Tenants are assumed to use all of the 80% that is sold.
   [[nodiscard]] double get_repair_bandwidth() const { return 0.2 * profile.bandwidth_bytes_per_second; }
+};
+
+// The rate that tenants leave on each rack's uplink, as one queue per direction. Only the node kOwnerIndex, which no
+// scenario stops alone, uses it, so that the result does not depend on the threads.
+class RackUplinks {
+ public:
+  static constexpr size_t kOwnerIndex = 0;
+
+  RackUplinks(size_t rack_count, double bytes_per_second)
+      : bytes_per_second_(bytes_per_second), outgoing_idle_times_(rack_count), incoming_idle_times_(rack_count) {}
+
+  [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
+  // Returns when the transfer has passed both uplinks.
+  TimePoint reserve_uplinks(size_t source_rack, size_t destination_rack, uint64_t byte_count, TimePoint now) {
+    const auto reserve_queue = [&](TimePoint& idle_time) {
+      return idle_time = std::max(idle_time, now) + from_seconds(static_cast<double>(byte_count) / bytes_per_second_);
+    };
+    return std::max(reserve_queue(outgoing_idle_times_[source_rack]),
+                    reserve_queue(incoming_idle_times_[destination_rack]));
+  }
+
+ private:
+  double bytes_per_second_;
+  std::vector<TimePoint> outgoing_idle_times_;
+  std::vector<TimePoint> incoming_idle_times_;
 };
 
 // What survives a loss of power.
@@ -42,6 +68,7 @@ struct ModelServer final : Node {
   uint32_t copy_speedup = 1;    // See Fleet::set_copy_speedup.
   Duration repair_read_time{};  // Both are modelled device time.
   Duration repair_write_time{};
+  RackUplinks* uplinks = nullptr;  // Null if they are unlimited.
   ModelDisk disk;
   // Both are null while the server is stopped.
   ModelEndpoint* endpoint = nullptr;

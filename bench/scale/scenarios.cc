@@ -112,12 +112,15 @@ void report_bystanders(const PoolViews& before, const PoolViews& after, const Se
   report.add_target("rack_bystander_moves", move_count, 0);
 }
 
-// Returns the time in which the servers could read and write `byte_count` bytes if all took equal part.
+// Returns the time in which the servers and uplinks could copy `byte_count` bytes if all took equal part.
 double compute_repair_bound_seconds(Fleet& fleet, uint64_t byte_count) {
   double bandwidth = 0;
   for (const ModelServer& server : fleet.get_servers())
     bandwidth += server.is_serving() ? server.generation.get_repair_bandwidth() : 0;
-  return 2 * static_cast<double>(byte_count) / bandwidth;
+  const RackUplinks* uplinks = fleet.get_servers().front().uplinks;
+  const double uplink_bandwidth =
+      uplinks == nullptr ? INFINITY : uplinks->get_bytes_per_second() * static_cast<double>(fleet.get_rack_count() - 1);
+  return static_cast<double>(byte_count) / std::min(bandwidth / 2, uplink_bandwidth);
 }
 
 void report_copy_times(Fleet& fleet, Report& report) {

@@ -9,8 +9,7 @@
 namespace fedpool::replication {
 namespace {
 
-// The first limit applies to batches of the maximum size. More of the smaller ones share a message and a commit.
-constexpr uint64_t kMinConcurrentBatches = 8;
+// Of small batches, more of which share a message and a commit.
 constexpr uint64_t kMaxConcurrentBatches = 16;
 // Each extent may take one request of the source's device, and takes one write at the replica.
 constexpr size_t kMaxBatchExtents = 64;
@@ -78,7 +77,7 @@ Task<Result<MergedExtents>> ExtentCopier::copy_extents(MergedExtents extents) {
   const uint64_t max_batch_blocks = member_.get_shaped_store().get_max_fetch_blocks();
   const std::vector<MergedExtents> batches = make_batches(extents, max_batch_blocks);
   const uint64_t concurrency =
-      kMinConcurrentBatches * max_batch_blocks * batches.size() / (count_data_blocks(extents) + 1);
+      kConcurrentFetchCount * max_batch_blocks * batches.size() / (count_data_blocks(extents) + 1);
   MergedExtents unreadable;
   const auto copy = [&](size_t index) -> Task<Status> {
     Status status = co_await copy_batch(batches[index]);
@@ -88,7 +87,7 @@ Task<Result<MergedExtents>> ExtentCopier::copy_extents(MergedExtents extents) {
   };
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await run_until_failure(member_.get_context().runtime, batches.size(),
-                                 std::clamp(concurrency, kMinConcurrentBatches, kMaxConcurrentBatches), copy));
+                                 std::clamp(concurrency, kConcurrentFetchCount, kMaxConcurrentBatches), copy));
   co_return unreadable;
 }
 
@@ -125,13 +124,11 @@ std::vector<size_t> ExtentCopier::rank_holders(MemberSet holders) const {
   std::vector<size_t> indices;
   for (const size_t index : MemberIndices(holders)) indices.push_back(index);
   std::ranges::shuffle(indices, member_.get_context().runtime.get_random());
-  // A source that answers sooner than its weight suggests has fewer pending fetches. The square spares
-  // slow devices, which need their time as destinations of the same repair.
   const bool has_weights =
       std::ranges::all_of(indices, [&](size_t index) { return sources_.fetch_weights[index] > 0; });
   std::ranges::sort(indices, {}, [&](size_t index) {
     const double weight = has_weights ? sources_.fetch_weights[index] : 1;
-    return std::pair(failed_fetch_counts_[index], (pending_fetch_counts_[index] + 1.0) / (weight * weight));
+    return std::pair(failed_fetch_counts_[index], compute_fetch_cost(pending_fetch_counts_[index], weight));
   });
   return indices;
 }

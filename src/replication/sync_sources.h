@@ -7,6 +7,15 @@
 
 namespace fedpool::replication {
 
+// A replica has this many fetches of the maximum size pending.
+inline constexpr uint64_t kConcurrentFetchCount = 8;
+
+// The next fetch goes to the source with the lowest cost. One that answers sooner than its weight suggests has fewer
+// pending fetches. The square spares slow devices, which other shards need as sources and as destinations.
+constexpr double compute_fetch_cost(size_t pending_count, double fetch_weight) {
+  return (static_cast<double>(pending_count) + 1) / (fetch_weight * fetch_weight);
+}
+
 // The members that a replica merges in one pass, under one config.
 struct SyncSources {
   std::shared_ptr<const ShardQuorum> quorum;

@@ -80,7 +80,8 @@ void StandbyHandOff::check_standby(Member& member) {
 
 bool StandbyHandOff::is_attempt_due(const Member& member) const {
   const MemberContext& context = member.get_context();
-  return context.runtime.get_time() >= retry_time_ ||
+  // An overload causes hedges, and an attempt may cost a handshake with each replica.
+  return (context.runtime.get_time() >= retry_time_ && !context.endpoint.get_round_trip().is_overloaded()) ||
          context.store.get_used_bytes(member.get_grant_id()) >= kMinPromptHandOffBytes || needs_hand_off(member);
 }
 

@@ -64,6 +64,7 @@ void RequestTracker::record_request(PendingRequest& request, const Status& statu
   reporter_.record_request({request.is_write(), request.io_units, latency, request.is_within_budget(),
                             !status.ok() && !absl::IsNotFound(status), request.budget.get_volume_id(),
                             status.ok() ? request.payload_bytes : 0, &request.path});
+  if (request.is_within_budget()) request.budget.record_outcome(latency > target_p99_ * request.io_units);
   if (status.ok() || now < next_error_log_time_) return;
   next_error_log_time_ = now + kErrorLogInterval;
   log_warning("a {} in pool {} failed: {}", request.is_write() ? "write" : "read", pool_name_, get_message(status));
@@ -71,6 +72,7 @@ void RequestTracker::record_request(PendingRequest& request, const Status& statu
 
 void RequestTracker::record_if_overdue(const PendingRequest& request) {
   if (request.get_latency() > target_p99_ * request.io_units && request.is_within_budget()) {
+    request.budget.record_outcome(/*is_late=*/true);
     reporter_.record_overdue_request();
   }
 }

@@ -34,6 +34,8 @@ class TrafficReporter {
   // Ends an idle period, because a request is pending.
   void resume_reports();
   void record_shard_units(uint32_t shard_index, double io_units) { meter_.record_shard_units(shard_index, io_units); }
+  // Ends the present interval now.
+  void request_prompt_report();
   void join_request_part(VolumeId volume_id, bool is_write) { usage_.join_request_part(volume_id, is_write); }
   void record_blocking_member(GrantId grant_id);
   void add_connection(VolumeId volume_id);
@@ -61,7 +63,6 @@ class TrafficReporter {
   proto::ReportTrafficRequest take_report(Duration interval, Duration stall);
   Task<> deliver_report(proto::ReportTrafficRequest report);
   void add_undelivered_reports(std::deque<UndeliveredReport> reports);
-  void request_prompt_report();
   [[nodiscard]] bool is_flushing_usage() const { return !usage_.is_flushed() && runtime_.get_time() < flush_end_time_; }
 
   Runtime& runtime_;

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kBurstTime = 1s;
 // The grants serve a larger burst only at the promised rate, so its requests do not count against the p99.
 constexpr Duration kTimelyBurstTime = 100ms;
+// Random arrivals at the promised rate may exceed that too, but rarely the peak rate, which is this multiple of it.
+constexpr double kPeakRateFactor = 2;
+constexpr Duration kPeakBurstTime = 50ms;
 // A small part of the budget has a burst of at least this many requests, which absorbs random arrivals.
 constexpr double kExtraBurstCount = 4;
 // The window of requests above the budget is halved when one of them is older than kMaxAboveBudgetAge, which shows that
@@ -123,6 +126,7 @@ TimePoint VolumeBudget::get_refill_time() const {
 // A bucket is charged even if the other one has admitted the request, up to a bounded debt.
 VolumeBudget::Ticket VolumeBudget::spend_tokens(double cost, TimePoint now) {
   Ticket ticket{.cost = cost};
+  ticket.is_paced = (!try_spend_peak_tokens(cost, now) && exceeded_time_ == now) || above_budget_units_ > 0;
   if (get_volume_refill_time() < now + 2 * kBurstTime) {
     ticket.volume_time = from_seconds(cost / get_volume_rate());
     refill_time_ = std::max(refill_time_, now) + ticket.volume_time;
@@ -135,6 +139,13 @@ VolumeBudget::Ticket VolumeBudget::spend_tokens(double cost, TimePoint now) {
     break;
   }
   return ticket;
+}
+
+bool VolumeBudget::try_spend_peak_tokens(double cost, TimePoint now) {
+  if (peak_refill_time_ > now + kPeakBurstTime) return false;
+  peak_refill_time_ =
+      std::max(peak_refill_time_, now) + from_seconds(cost / (kPeakRateFactor * pool_.get_units_per_second()));
+  return true;
 }
 
 bool VolumeBudget::try_enter_window(double cost, TimePoint now) {

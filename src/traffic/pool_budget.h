@@ -64,6 +64,8 @@ class VolumeBudget {
     // What the request has added to the refill times of the two buckets.
     Duration volume_time{};
     Duration pool_time{};
+    // The volume is above its budget or its peak rate, so other requests get the gateway's link first.
+    bool is_paced = true;
   };
 
   VolumeBudget(Scheduler& scheduler, const PoolBudget& pool, VolumeId volume_id)
@@ -106,6 +108,7 @@ class VolumeBudget {
   // Returns when the fuller of the buckets that the volume may use is full.
   [[nodiscard]] TimePoint get_refill_time() const;
   Ticket spend_tokens(double cost, TimePoint now);
+  bool try_spend_peak_tokens(double cost, TimePoint now);
   bool try_enter_window(double cost, TimePoint now);
   std::optional<Ticket> try_admit(double cost);
 
@@ -115,6 +118,7 @@ class VolumeBudget {
   double share_ = 0;
   bool is_active_ = false;
   TimePoint refill_time_{};
+  TimePoint peak_refill_time_{};  // Likewise, of a small bucket with the peak rate.
   TimePoint exceeded_time_ = TimePoint::min();
   // Since the previous report.
   double admitted_units_ = 0;

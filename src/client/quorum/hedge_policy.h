@@ -14,6 +14,7 @@ struct RequestOptions {
   bool is_above_budget = false;
   // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
   bool is_above_rate = false;
+  bool is_paced = false;  // See traffic::VolumeBudget::Ticket.
   double io_units = 1;
   Version first_skipped = kMaxVersion;     // A read asks for what the writes from this version on have replaced.
   traffic::RequestTrace* trace = nullptr;  // Null except for the reads and writes of tenants.

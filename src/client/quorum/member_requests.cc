@@ -20,6 +20,7 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
       first_request_id_(ownership.get_state().gateway.router.add_receiver(*this)),
       is_timed_(!options.is_above_rate && type != replication::FrameType::kProbe &&
                 blocks.size() * kBlockBytes <= kIoUnitBytes),
+      probes_delay_(options.is_paced || blocks.size() * kBlockBytes > kIoUnitBytes),
       send_times_(ownership.get_route().get_members().size()) {
   header_.blocks = blocks;
   if (options.first_skipped != kMaxVersion) {
@@ -49,10 +50,7 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
     failed_.set(member_index);
     return;
   }
-  if (header_.blocks.size() * kBlockBytes > kIoUnitBytes ||
-      (header_.flags & replication::RequestHeader::kAboveBudget) != 0) {
-    ownership_.get_state().gateway.router.get_delay_prober().maybe_send_probe(link);
-  }
+  if (probes_delay_) ownership_.get_state().gateway.router.get_delay_prober().maybe_send_probe(link);
   payload_bytes_ = std::ssize(data);
   channel.add_awaited_bytes(payload_bytes_);
   send_times_[member_index] = ownership_.get_runtime().get_time();

@@ -70,6 +70,7 @@ class MemberRequests : private ReplyReceiver {
   std::string trailer_;  // Replaces the checksums.
   uint64_t first_request_id_;
   bool is_timed_;
+  bool probes_delay_;  // For the bulk windows.
   MemberSet pending_;
   MemberSet succeeded_;
   MemberSet failed_;

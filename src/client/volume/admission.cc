@@ -10,6 +10,8 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kMinWriteTimeout = 5s;
+// A paced write within the budget follows the writes that have a latency target, and precedes repair.
+constexpr Duration kPacedLinkDelay = 100ms;
 
 }  // namespace
 
@@ -52,7 +54,7 @@ std::optional<Task<>> Admission::run_stage() {
       [[fallthrough]];
     case Stage::kBulkWindow:
       stage_ = Stage::kLink;
-      if ((request_.is_large || ticket_->is_above_budget) && !is_blocked()) return wait_for_bulk_window();
+      if ((request_.is_large || ticket_->is_paced) && !is_blocked()) return wait_for_bulk_window();
       [[fallthrough]];
     case Stage::kLink:
       stage_ = Stage::kDeadline;
@@ -109,7 +111,7 @@ TimePoint Admission::get_link_deadline() const {
   const uint64_t size_factor = request_.is_large ? divide_rounding_up(request_.pending.payload_bytes,
                                                                       shaper::get_request_bytes(target.request_bytes()))
                                                  : 1;
-  return request_.pending.start_time +
+  return (ticket_->is_paced ? get_time() + kPacedLinkDelay : request_.pending.start_time) +
          from_seconds(1e-6 * static_cast<double>(target.p99_us()) * static_cast<double>(size_factor));
 }
 
@@ -137,6 +139,7 @@ void Admission::choose_deadline() {
   }
   options_.deadline = now + timeout_;
   options_.is_above_budget = ticket_->is_above_budget;
+  options_.is_paced = ticket_->yields_link;
   options_.is_above_rate = !request_.pending.is_within_budget();
 }
 

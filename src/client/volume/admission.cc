@@ -139,7 +139,7 @@ void Admission::choose_deadline() {
   }
   options_.deadline = now + timeout_;
   options_.is_above_budget = ticket_->is_above_budget;
-  options_.is_paced = ticket_->yields_link;
+  options_.is_paced = ticket_->is_paced;
   options_.is_above_rate = !request_.pending.is_within_budget();
 }
 

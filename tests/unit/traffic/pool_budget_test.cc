@@ -55,6 +55,29 @@ TEST_F(PoolBudgetTest, AllowsABurstOfOneSecondAndChargesEachCopy) {
   EXPECT_FALSE(admit_write(1).is_above_budget);
 }
 
+TEST_F(PoolBudgetTest, PacesABurstButNotADebtAtThePromisedRate) {
+  EXPECT_FALSE(admit_write(10).is_paced);
+  const VolumeBudget::Ticket burst = admit_write(10);
+  EXPECT_TRUE(burst.is_paced);
+  EXPECT_FALSE(burst.is_above_budget);
+  simulation.advance_time(50ms);
+  for (int index = 0; index < 100; ++index) {
+    simulation.advance_time(15ms);
+    EXPECT_FALSE(admit_write(1).is_paced);
+  }
+  EXPECT_TRUE(budget.was_exceeded_since(simulation.get_time()));
+}
+
+TEST_F(PoolBudgetTest, PacesRequestsWithinTheBudgetWhileOthersAreAboveIt) {
+  admit_write(67);
+  const VolumeBudget::Ticket above_budget = admit_write(1);
+  ASSERT_TRUE(above_budget.is_above_budget);
+  simulation.advance_time(600ms);
+  const VolumeBudget::Ticket within_budget = admit_write(1);
+  EXPECT_FALSE(within_budget.is_above_budget);
+  EXPECT_TRUE(within_budget.is_paced);
+}
+
 TEST_F(PoolBudgetTest, ThreadsShareTheTokensOfOnePoolButEachVolumeKeepsAnEqualPart) {
   admit_write(67);
   for (const PoolId pool_id : {PoolId{1}, PoolId{2}}) {

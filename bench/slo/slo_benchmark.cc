@@ -6,6 +6,8 @@
 
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <sys/wait.h>
+#include <absl/strings/str_split.h>
 #include <regex>
 
 #include "base/quantity.h"
@@ -17,6 +19,7 @@
 #include "slo/repair_timeline.h"
 #include "slo/tenant.h"
 
+#include "base/exp.h"
 namespace fedpool::simulation {
 namespace {
 
@@ -98,6 +101,24 @@ class ScenarioRun {
     cluster_.run_task(run_in_parallel(cluster_.get_simulation(), tenants_.size(), tenants_.size(),
                                       [&](size_t index) { return tenants_[index].prefill_volume(); }));
     cluster_.advance_time(5s);
+    fmt::print(stderr, "prefill_cpu_s={}\n", clock() / CLOCKS_PER_SEC);
+    if (const char* variants = getenv("VARIANTS")) {
+      fflush(stdout);
+      bool is_child = false;
+      for (std::string variant : std::vector<std::string>(absl::StrSplit(variants, ' '))) {
+        if (pid_t pid = fork(); pid != 0) { waitpid(pid, nullptr, 0); continue; }
+        is_child = true;
+        for (std::string entry : std::vector<std::string>(absl::StrSplit(variant, ','))) putenv(strdup(("X_" + entry + (absl::StrContains(entry, '=') ? "" : "=1")).c_str()));
+        ++ex::generation;
+        freopen(fmt::format("{}.{}.txt", getenv("OUT"), variant).c_str(), "w", stdout);
+        setvbuf(stdout, nullptr, _IOLBF, 0);
+        dup2(1, 2);
+        break;
+      }
+      if (!is_child) _exit(0);
+    }
+    ex::tracing = true;
+    ex::now_ms = [this, start = cluster_.get_simulation().get_time()] { return to_seconds(cluster_.get_simulation().get_time() - start) * 1000; };
     for (Tenant& tenant : tenants_) tenant.start_load(duration_);
     describe_devices();
     previous_usage_ = environment_.get_usage();
@@ -590,4 +611,6 @@ int main(int argc, char** argv) {
   fedpool::simulation::ScenarioRun run(options);
   run.run_load();
   run.print_report();
+  fflush(stdout);
+  _exit(0);
 }

@@ -10,6 +10,7 @@
 #include "market/iops_rounding.h"
 #include "shaper/write_cost.h"
 
+#include "base/exp.h"
 namespace fedpool::market {
 namespace {
 
@@ -315,7 +316,7 @@ double get_iops_limit(const proto::Bid& bid) {
 
 uint64_t get_capacity_limit(const proto::Bid& bid, bool may_borrow_capacity) {
   const uint64_t limit_bytes = bid.sellable_bytes() + bid.lendable_bytes();
-  const uint64_t unoccupied_bytes = limit_bytes - std::min(limit_bytes, bid.standby_bytes());
+  const uint64_t unoccupied_bytes = limit_bytes - std::min(limit_bytes, uint64_t(EXP(SBH, 1) * bid.standby_bytes()));
   return may_borrow_capacity ? unoccupied_bytes : std::min(unoccupied_bytes, bid.sellable_bytes());
 }
 

@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "replication/lost_block.h"
 
+#include "base/exp.h"
 namespace fedpool::replication {
 namespace {
 
@@ -37,6 +38,7 @@ uint64_t count_data_blocks(const MergedExtents& extents) {
 std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t max_batch_blocks) {
   std::vector<MergedExtents> batches;
   std::vector<MergedExtents> zero_batches;
+  const auto get_origin = [&](uint64_t block) { return EXP(CELL, 0) && max_batch_blocks >= 16 ? block - block % 16 : block; };
   for (MergedExtent extent : extents) {
     if (extent.is_zero) {
       if (zero_batches.empty() || zero_batches.back().size() == kMaxBatchExtents) zero_batches.emplace_back();
@@ -45,13 +47,13 @@ std::vector<MergedExtents> make_batches(const MergedExtents& extents, uint64_t m
     }
     for (BlockRange rest = extent.blocks; !rest.empty(); rest.begin = extent.blocks.end) {
       if (batches.empty() || batches.back().size() == kMaxBatchExtents ||
-          rest.begin >= get_batch_blocks(batches.back()).begin + max_batch_blocks ||
+          rest.begin >= get_origin(get_batch_blocks(batches.back()).begin) + max_batch_blocks ||
           rest.begin > get_batch_blocks(batches.back()).end + kMaxGapBlocks ||
           (get_common_holders(batches.back()) & extent.holders).none()) {
         batches.emplace_back();
       }
       const uint64_t batch_begin = batches.back().empty() ? rest.begin : get_batch_blocks(batches.back()).begin;
-      extent.blocks = rest.intersect({batch_begin, batch_begin + max_batch_blocks});
+      extent.blocks = rest.intersect({batch_begin, get_origin(batch_begin) + max_batch_blocks});
       batches.back().push_back(extent);
     }
   }

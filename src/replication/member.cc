@@ -10,9 +10,11 @@
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
 #include "replication/epoch.h"
+#include "replication/wire.h"
 #include "replication/member_identity.h"
 #include "replication/wire.h"
 
+#include "base/exp.h"
 namespace fedpool::replication {
 namespace {
 
@@ -71,6 +73,11 @@ void Member::apply_config(const proto::ShardConfig& config) {
   if (get_config_start(config.number() + 1).epoch <= inherited_epoch_ || !validate_config(config).ok()) return;
   auto quorum = std::make_shared<const ShardQuorum>(config);
   if (quorum_ || quorum->find_member(grant_id_)) install_config(std::move(quorum), State::kAdmitted);
+  if (EXP(EAGER, 0)) for (const auto& [volume_id, state] : volumes_) {
+    if (!state->owner_link) continue;
+    send_request(*state->owner_link, {.type = FrameType::kReleaseRequest, .probe_flags = 1024, .volume_id = volume_id, .grant_id = grant_id_,
+                                      .owner_id = state->owner_id, .version = get_epoch_start(state->epoch)});
+  }
 }
 
 // The tasks of the member detect a change by the address of the quorum.

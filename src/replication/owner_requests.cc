@@ -9,6 +9,7 @@
 #include "replication/resumption.h"
 #include "replication/tail.h"
 
+#include "base/exp.h"
 namespace fedpool::replication {
 namespace {
 
@@ -146,6 +147,7 @@ Task<ReplyStatus> serve_write(Member& member, Request& request) {
   // The epoch is checked again under the permit, so that a fence waits only for the device and not for the queue.
   const auto write_piece = [&](BlockRange piece, shaper::Permit permit) -> Task<Status> {
     if (check_epoch(member, header) != ReplyStatus::kOk) co_return absl::CancelledError();
+    ex::add_server(header.owner_id, header.request_id, 'p');
     store::BlockWrite slice = slice_write(write, piece);
     slice.handle_durable = [&] { permit.reset(); };
     Status status = co_await member.write_blocks(std::move(slice), /*has_reservation=*/true);
@@ -249,6 +251,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
       std::tie(request.header.version.epoch, request.header.owner_id) = std::tie(state.epoch, state.owner_id);
     }
   }
+  ex::add_server(header.owner_id, header.request_id, 'a');
   store::BlockData blocks;
   ReplyStatus status = check_epoch(*member, header);
   if (status == ReplyStatus::kOk) status = check_resumptions(*member, header);
@@ -285,6 +288,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
     }
   }
   const Duration latency = member->get_context().shaper.get_expected_latency(member->get_pool_id());
+  ex::add_server(header.owner_id, header.request_id, 'd');
   send_reply(*link,
              {.status = status,
               .is_current = is_current,

@@ -11,6 +11,7 @@
 #include "shaper/write_cost.h"
 #include "store/io_cost.h"
 
+#include "base/exp.h"
 namespace fedpool::shaper {
 namespace {
 
@@ -127,7 +128,7 @@ class DeadlineShaper final : public Shaper {
     const Duration service_time = profile_.get_service_time(request.byte_count);
     const double units = count_io_units(request.byte_count);
     const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
-    const Tier tier = classify_request(*pool, request.io_class, units * get_unit_cost(*pool, write_bytes), now);
+    const Tier tier = request.io_class == IoClass::kRepair && request.is_urgent && EXP(URGENT, 0) ? kMaintenance : classify_request(*pool, request.io_class, units * get_unit_cost(*pool, write_bytes), now);
     const auto count_delivery = [&] {
       pool->counters.delivered_units[static_cast<size_t>(request.io_class)] += units;
       delivered_units_[static_cast<size_t>(request.io_class)] += units;
@@ -192,6 +193,7 @@ class DeadlineShaper final : public Shaper {
     const uint64_t unit_count = limit / std::max<Duration>(1us, profile_.get_service_time(kIoUnitBytes));
     // A store writes whole cells only once.
     constexpr uint64_t kCellBytes = store::kCellBlocks * kBlockBytes;
+    if (io_class == IoClass::kRepair && unit_count < 4 && to_seconds(profile_.get_service_time(kCellBytes)) * 1000 <= EXP(CELL, 0)) return kCellBytes;
     const uint64_t byte_count = std::clamp(unit_count * kIoUnitBytes, kIoUnitBytes, kMiB);
     return byte_count < kCellBytes || io_class == IoClass::kScrub ? byte_count : byte_count - byte_count % kCellBytes;
   }
@@ -358,8 +360,8 @@ class DeadlineShaper final : public Shaper {
     QueuedRequest& request = *queue.requests.begin();
     queue.virtual_time = request.tag;
 
-    queue.next_floor_time = now + from_seconds(to_seconds(request.service_time) / kBackgroundFloor);
-    if (tier == kRepair && scheduler_.get_scheduling_delay() > kContendedDelay) {
+    queue.next_floor_time = now + from_seconds(to_seconds(request.service_time) / (tier == kRepair ? EXP(FLOOR, 0.02) : kBackgroundFloor));
+    if (tier == kRepair && !EXP(NOCONT, 0) && scheduler_.get_scheduling_delay() > kContendedDelay) {
       next_repair_time_ = now + kContendedSlowdown * request.service_time;
     }
     dispatch_request(request, request.service_time);

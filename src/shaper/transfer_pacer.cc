@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/exp.h"
 namespace fedpool::shaper {
 namespace {
 
@@ -44,13 +45,13 @@ Task<> TransferPacer::wait_for_turn(Transfer transfer) {
   (transfer.is_urgent ? urgent_transfers_ : other_transfers_).push_back(waiting);
   timer_.post();
   co_await waiting.started.wait_until(transfer.deadline);
-  if (probe_.is_empty() && scheduler_.get_time() >= probe_time_ + kMinProbeInterval) {
+  if (probe_.is_empty() && scheduler_.get_time() >= probe_time_ + (EXP(REPROBE, 0) && previous_delay_ > 500us ? 0ms : kMinProbeInterval)) {
     probe_.spawn(probe_link(std::move(transfer.link)));
   }
 }
 
 uint64_t TransferPacer::get_max_transfer_bytes() const {
-  return std::max(kMinTransferBytes,
+  return std::max(EXP(CELL, 0) ? 64 * kKiB : kMinTransferBytes,
                   round_up(static_cast<uint64_t>(bytes_per_second_ * to_seconds(kMaxTransferTime)), kIoUnitBytes));
 }
 
@@ -70,6 +71,7 @@ void TransferPacer::start_transfers() {
       has_limited_ = true;
       return timer_.start_at(start_time);
     }
+    if (EXP(HOLD, 0) && is_probing_ && now > probe_time_ + from_seconds(EXP(HOLD, 0) / 1000)) return;
     IntrusiveList<WaitingTransfer>& transfers = is_urgent ? urgent_transfers_ : other_transfers_;
     last_start_time_ = std::max(start_time, now - kBurstTime);
     last_byte_count_ = 0;
@@ -85,14 +87,22 @@ void TransferPacer::start_transfers() {
 
 Task<> TransferPacer::probe_link(rpc::LinkPtr link) {
   const TimePoint previous_time = std::exchange(probe_time_, scheduler_.get_time());
+  is_probing_ = true;
   adjust_rate(co_await link->measure_queueing_delay(kMaxMeasuredDelay), probe_time_ - previous_time);
+  is_probing_ = false;
+  timer_.post();
 }
 
 void TransferPacer::adjust_rate(Duration queueing_delay, Duration elapsed_time) {
   const double seconds = std::min(to_seconds(elapsed_time), kFastGrowthSeconds);
   // A queue delays consecutive probes, unlike jitter, so the delay of a single one counts less.
-  const double delay = to_seconds(
+  double delay = to_seconds(
       std::clamp(std::exchange(previous_delay_, queueing_delay), queueing_delay / kSingleDelayDivisor, queueing_delay));
+  if (EXP(MINOF, 0)) {
+    std::shift_right(recent_delays_.begin(), recent_delays_.end(), 1);
+    recent_delays_[0] = queueing_delay;
+    delay = to_seconds(*std::min_element(recent_delays_.begin(), recent_delays_.begin() + int(EXP(MINOF, 0))));
+  }
   const double target = kTargetFraction * target_scale_ * to_seconds(std::min(lowest_p99_, kMaxAssumedP99));
   if (delay > target) {
     bytes_per_second_ *= 1 - kMaxDecrease * (1 - target / delay);

@@ -50,6 +50,8 @@ class TransferPacer {
   // Raises the target while even the minimum rate does not meet it, because the delay then has another cause.
   double target_scale_ = 1;
   Duration previous_delay_{};
+  bool is_probing_ = false;
+  std::array<Duration, 8> recent_delays_{};
   Timer timer_;
   TaskScope probe_;
 };

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -64,7 +65,7 @@ ScopedIncrement EpochController::extend_epoch() {
 Task<> EpochController::run_epochs() {
   Runtime& runtime = state_.gateway.runtime;
   while (true) {
-    if (waiting_count_ == 0 && !is_seal_cleanup_due_) {
+    if (waiting_count_ == 0 && !is_seal_cleanup_due_ && !is_renewal_due_) {
       if (is_release_requested_) release_epoch();
       turn_.release();
       failure_count_ = 0;
@@ -78,7 +79,9 @@ Task<> EpochController::run_epochs() {
     }
     is_seal_cleanup_due_ = false;
     const RoutePtr route = state_.locator.get_route();
-    if (co_await acquire_epoch()) {
+    const bool is_acquired = co_await acquire_epoch();
+    if (is_acquired || route == state_.locator.get_route()) is_renewal_due_ = false;
+    if (is_acquired) {
       if (!std::exchange(is_extension_expected_, false)) turn_.release();
       failure_count_ = conflict_count_ = 0;
       takeover_timer_.reset();
@@ -104,6 +107,7 @@ Task<bool> EpochController::acquire_epoch() {
   const bool is_forced = takeover_timer_.has_expired(ownership_->get_route().estimate_write_delay());
   const Duration retry_delay = state_.gateway.endpoint.get_round_trip().extend_delay(
       compute_backoff(kMinFenceDelay, kMaxFenceDelay, failure_count_ / 2), kFenceRoundTripCount);
+  const double t0 = ex::tracing ? ex::now_ms() : 0;
   FenceResult fence = co_await fence_members(*ownership_, {retry_delay, is_forced});
   // A seal that does not fit on a majority blocks the shard, until a fence delivers it to every member and drops it.
   if (has_discarded_seals && fence.has_quorum && fence.granted == ownership_->get_route().get_all() &&
@@ -111,13 +115,16 @@ Task<bool> EpochController::acquire_epoch() {
     fence = co_await fence_members(*ownership_, {retry_delay, is_forced});
   }
   takeover_timer_.record_fence(fence, is_forced);
+  const double t1 = ex::tracing ? ex::now_ms() : 0;
   if (!fence.has_quorum) {
+    if (ex::tracing) fmt::print("NOFENCE t={:.0f} p99={} fence={:.1f} waiting={}\n", t0, ownership_->get_hedge_policy().get_hedge_delay() * 2 / 1ms, t1 - t0, waiting_count_);
     handle_failed_fence(fence);
     co_return false;
   }
   state_.highest_epoch = fenced_epoch_ = ownership_->get_epoch();
   ++state_.gateway.fence_count;
   last_failure_ = co_await settlement_.settle_epochs(ownership_, fence);
+  if (ex::tracing) fmt::print("EPOCH t={:.0f} p99={} cfg={} fence={:.1f} settle={:.1f} rewrites={} seals={} granted={:b}/{} waiting={} ok={}\n", t0, ownership_->get_hedge_policy().get_hedge_delay() * 2 / 1ms, ownership_->get_route().get_config().number(), t1 - t0, ex::now_ms() - t1, ownership_->get_write_count(), state_.commit_state.get_seals().size(), fence.granted.to_ulong(), fence.tails.size(), waiting_count_, int(last_failure_.ok()));
   if (absl::IsCancelled(last_failure_) && &ownership_->get_route() == state_.locator.get_route().get()) {
     takeover_timer_.record_interrupted_settlement();
   }
@@ -160,7 +167,7 @@ Task<> EpochController::serve_epoch() {
   if (!has_seals || settlement_.is_cleanup_unfinished()) seal_cleanup_delay_ = 0s;
   const Duration cleanup_delay = std::clamp(seal_cleanup_delay_, kMinSealCleanupDelay, kMaxSealCleanupDelay);
   TimePoint cleanup_time = has_seals ? runtime.get_time() + cleanup_delay : TimePoint::max();
-  while (!ownership_->has_ended() && !is_release_requested_ && !is_seal_cleanup_due_) {
+  while (!ownership_->has_ended() && !is_release_requested_ && !is_seal_cleanup_due_ && !is_renewal_due_) {
     if (co_await state_.changed.wait_until(cleanup_time)) continue;
     is_seal_cleanup_due_ = ownership_->get_route().find_unresponsive(kHandoverTimeout).none();
     if (is_seal_cleanup_due_) {
@@ -173,7 +180,10 @@ Task<> EpochController::serve_epoch() {
   is_serving_ = false;
   // After an interruption, this gateway completes its sent writes under another epoch before it hands over.
   const bool should_release = is_release_requested_ && !ownership_->has_ended();
+  const double t0 = ex::tracing ? ex::now_ms() : 0;
   co_await wait_for_requests();
+  if (ex::tracing && ex::now_ms() - t0 > 3) fmt::print("DRAIN t={:.0f} ms={:.1f}\n", t0, ex::now_ms() - t0);
+  if (EXP(EAGER, 0) && &ownership_->get_route() != state_.locator.get_route().get()) is_renewal_due_ = true;
   turn_renewal_.cancel_all();
   turn_.release();
   if (should_release) {
@@ -200,6 +210,13 @@ void EpochController::release_epoch() {
 }
 
 bool EpochController::handle_release_request(uint64_t epoch) {
+  if (epoch >> 63) {
+    if (ownership_ && has_open_epoch() && (epoch << 1 >> 1) == ownership_->get_epoch()) {
+      is_renewal_due_ = true;
+      state_.changed.notify_all();
+    }
+    return true;
+  }
   if (!ownership_ || (epoch <= released_epoch_ && epoch != ownership_->get_epoch())) return false;
   is_release_requested_ = true;
   state_.changed.notify_all();

@@ -51,6 +51,7 @@ class EpochController {
   bool is_release_requested_ = false;
   bool is_extension_expected_ = false;
   bool is_seal_cleanup_due_ = false;
+  bool is_renewal_due_ = false;
   Duration seal_cleanup_delay_{};
   uint64_t served_epoch_count_ = 0;
   size_t waiting_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -41,7 +42,7 @@ Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestO
         std::max(latency, std::min(latencies.get_p95(), std::max(highest_p95, kMaxTailRatio * latencies.get_median())));
     highest_p95 = std::max(highest_p95, latencies.get_p95());
   }
-  return std::clamp(std::chrono::duration_cast<Duration>(latency * options.io_units), min_hedge_delay_, hedge_delay_);
+  return std::clamp(std::chrono::duration_cast<Duration>(latency * options.io_units), min_hedge_delay_, from_seconds(to_seconds(hedge_delay_) * EXP(FIRST, 1)));
 }
 
 MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,
@@ -73,7 +74,7 @@ size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candid
   return best_index;
 }
 
-void HedgePolicy::record_request() { hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + kHedgesPerRequest); }
+void HedgePolicy::record_request() { silence_credit_ = std::min(kMaxHedgeCredit, silence_credit_ + 0.25); hedge_credit_ = std::min(kMaxHedgeCredit, hedge_credit_ + EXP(CREDIT, kHedgesPerRequest)); }
 
 bool HedgePolicy::try_spend_hedge() {
   if (hedge_credit_ < 1) return false;
@@ -89,14 +90,14 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       options_(options),
       delay_(policy.choose_hedge_delay(route, options)),
       start_time_(scheduler.get_time()),
-      next_time_(start_time_ + delay_),
+      next_time_(start_time_ + (EXP(PING, 0) && !options.is_above_budget ? std::min(delay_, policy.get_hedge_delay() - policy.get_min_hedge_delay()) : delay_)),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {
   if (!options.is_above_budget) policy.record_request();
 }
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
   MemberSet saturated;
-  if (pending.none() || (pending & route_.find_unresponsive(kCertainSilence)).any()) return saturated;
+  if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any()) return saturated;
   const Duration limit = std::max(policy_.get_hedge_delay(), get_elapsed_time() / kSaturationDivisor);
   for (const size_t index : MemberIndices(route_.get_all()))
     saturated[index] = route_.get_channel(index).is_saturated(limit);
@@ -105,25 +106,58 @@ MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
 
 void HedgeTimer::advance(MemberSet pending) {
   const Duration elapsed_time = get_elapsed_time();
+  if (EXP(PING, 0) && !options_.is_above_budget) {
+    const Duration step = policy_.get_min_hedge_delay();
+    next_time_ = scheduler_.get_time() + (elapsed_time < 2 * policy_.get_hedge_delay() ? step : std::min(elapsed_time, kMaxRetryInterval));
+    if (elapsed_time < delay_) next_time_ = std::min(next_time_, start_time_ + delay_);
+    MemberSet silent;
+    const Duration timeout = route_.get_round_trip().extend_delay(step * 3 / 4, rpc::kHedgeRoundTripCount);
+    for (const size_t index : MemberIndices(pending)) {
+      silent[index] = route_.get_channel(index).get_ping_age() >= timeout;
+      route_.get_channel(index).maybe_ping();
+    }
+    silent &= ~route_.find_unresponsive(kCertainSilence);
+    silent_members_ &= pending;
+    if ((silent & ~silent_members_).any() && silent.count() <= EXP(PING, 0)) {
+      if (policy_.silence_credit_ >= 1) { policy_.silence_credit_ -= 1; silent_members_ |= silent; } else ex::add(op, 'X', 0);
+    } else if ((silent & ~silent_members_).any()) ex::add(op, 'M', 0);
+    late_members_ = (late_members_ & pending) | silent_members_ | policy_.find_late_members(route_, route_.get_all(), options_);
+    if ((pending & ~late_members_).none() || elapsed_time < route_.get_round_trip().extend_delay(delay_, rpc::kHedgeRoundTripCount)) return;
+    if (EXP(ALLSILENT, 0) && silent.count() > EXP(PING, 0)) return;
+    if (elapsed_time >= kUnconditionalHedgeTime || policy_.try_spend_hedge()) late_members_ |= pending; else ex::add(op, 'C', 0);
+    return;
+  }
   next_time_ = scheduler_.get_time() + std::clamp(elapsed_time, delay_, kMaxRetryInterval);
+  if (EXP(SECOND, 0) && !options_.is_above_rate && elapsed_time < policy_.get_hedge_delay() * 1.5) next_time_ = scheduler_.get_time() + policy_.get_min_hedge_delay();
   if (elapsed_time >= policy_.get_hedge_delay()) {
     for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
   }
   late_members_ = (late_members_ & pending) | policy_.find_late_members(route_, route_.get_all(), options_);
+  if (elapsed_time < rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median()) ex::add(op, 'T', 0);
   if ((pending & ~late_members_).none() ||
       elapsed_time < rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median()) {
     return;
   }
   if (elapsed_time >= kUnconditionalHedgeTime || (!options_.is_above_budget && policy_.try_spend_hedge())) {
     late_members_ |= pending;
-  }
+  } else ex::add(op, 'C', 0);
 }
 
 MemberSet HedgeTimer::select_members_for_duplicate(MemberSet pending) {
+  if (EXP(PING, 0)) {
+    const MemberSet members = pending & silent_members_ & ~duplicated_members_;
+    duplicated_members_ |= members;
+    return members;
+  }
   if (options_.is_above_rate) return {};
-  const MemberSet members = pending & ~duplicated_members_ & route_.find_unresponsive(delay_ / 2) &
+  MemberSet silent = route_.find_unresponsive(delay_ / 2);
+  if (EXP(SILENT, 0)) for (const size_t index : MemberIndices(pending)) {
+    if (scheduler_.get_time() - route_.get_channel(index).reply_time_ >= policy_.get_min_hedge_delay() * EXP(SILENT, 0)) silent.set(index);
+  }
+  const MemberSet members = pending & ~duplicated_members_ & silent &
                             ~route_.find_unresponsive(kCertainSilence) & ~find_saturated_members(pending);
-  if (members.none() || !policy_.try_spend_hedge()) return {};
+  for (const size_t index : MemberIndices(pending & ~duplicated_members_ & ~members & ~route_.find_unresponsive(kCertainSilence))) ex::add(op, silent[index] ? 's' : 'q', index);
+  if (members.any() && !policy_.try_spend_hedge()) { for (const size_t index : MemberIndices(members)) ex::add(op, 'c', index); return {}; }
   duplicated_members_ |= members;
   return members;
 }

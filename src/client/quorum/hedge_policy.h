@@ -34,6 +34,7 @@ class HedgePolicy {
   // Each request earns a fraction of a hedge, so that hedges cannot feed an overload.
   void record_request();
   bool try_spend_hedge();
+  double silence_credit_ = 0;
 
  private:
   Duration hedge_delay_{};
@@ -60,6 +61,7 @@ class HedgeTimer {
   // For a request that no other member can complete. Returns those of `pending` whose links have just fallen silent,
   // which a lost or delayed packet would explain. Returns each member once, and spends a hedge.
   MemberSet select_members_for_duplicate(MemberSet pending);
+  const void* op = nullptr;
 
  private:
   Scheduler& scheduler_;
@@ -71,6 +73,7 @@ class HedgeTimer {
   TimePoint next_time_;
   MemberSet late_members_;
   MemberSet duplicated_members_;
+  MemberSet silent_members_;
 };
 
 }  // namespace fedpool::client

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/exp.h"
 namespace fedpool::client {
 
 QuorumOperation::QuorumOperation(Ownership& ownership, const RequestOptions& options)
@@ -11,7 +12,10 @@ QuorumOperation::QuorumOperation(Ownership& ownership, const RequestOptions& opt
       options_(options),
       timer_(ownership.get_runtime(), ownership.get_hedge_policy(), route_, options_),
       timeouts_(ownership.get_state().locator.get_pool().timeouts),
-      step_timer_(ownership.get_runtime(), [this] { handle_step_timer(); }) {}
+      step_timer_(ownership.get_runtime(), [this] { handle_step_timer(); }) {
+  timer_.op = static_cast<EpochWaiter*>(this);
+  if (ex::tracing) ex::ops[static_cast<EpochWaiter*>(this)] = {ex::now_ms()};
+}
 
 // Only an operation that outlasts the pool's shortest hedge delay starts its own timer.
 void QuorumOperation::await_suspend(std::coroutine_handle<> waiter) {
@@ -49,6 +53,18 @@ void QuorumOperation::handle_step_timer() {
 // The coroutine may destroy this object.
 void QuorumOperation::resume_waiter() {
   cancel_timeout();
+  if (auto e = ex::ops.find(static_cast<EpochWaiter*>(this)); e != ex::ops.end()) {
+    std::string& text = ex::last_op[&ownership_.get_runtime()];
+    text = fmt::format("op={:.1f}", ex::now_ms() - e->second.start);
+    if (ex::now_ms() - e->second.start > 3) {
+      text += fmt::format(" cfg={} sh={} rate={} bud={} late={:b}", route_.get_config().number(), route_.get_config().shard_index(), int(options_.is_above_rate), int(options_.is_above_budget), timer_.get_late_members().to_ulong());
+      for (size_t i = 0; i < route_.get_members().size(); ++i) {
+        text += fmt::format(" | {}{}", route_.get_standbys()[i] ? "sb" : route_.get_replicas()[i] ? "r" : "new", route_.get_members()[i]->server().name().substr(7));
+        for (auto& v : e->second.events) if (v.member == (int)i) text += fmt::format(" {}{:.1f}{}", v.kind, v.time - e->second.start, v.extra ? fmt::format("!{}", v.extra) : "");
+      }
+    }
+    ex::ops.erase(e);
+  }
   std::exchange(waiter_, {}).resume();
 }
 

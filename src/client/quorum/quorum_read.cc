@@ -10,6 +10,7 @@
 #include "replication/shaped_store.h"
 #include "runtime/parallel.h"
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -319,7 +320,7 @@ bool QuorumRead::should_exclude_corrupt_holders(MemberSet late) const {
 
 void QuorumRead::retry_members() {
   timer_.advance(get_pending());
-  if (!route_.is_read_quorum(~timer_.get_late_members(), ownership_.get_current_members())) {
+  if (EXP(DUPALL, 0) || !route_.is_read_quorum(~timer_.get_late_members(), ownership_.get_current_members())) {
     const MemberSet members = timer_.select_members_for_duplicate(get_pending());
     data_requests_.duplicate_requests(members);
     probes_.duplicate_requests(members);

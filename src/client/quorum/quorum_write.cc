@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -58,6 +59,7 @@ bool QuorumWrite::advance_state() {
   }
   if ((requests_.get_refusing() | requests_.get_deferred()).any()) maybe_repeat_as_oldest();
   send_requests(timer_.get_late_members() | ownership_.get_stalled_members());
+  if (EXP(REFUSE, 0) && requests_.get_failed().any() && timer_.get_elapsed_time() >= ownership_.get_hedge_policy().get_min_hedge_delay()) maybe_duplicate_requests();
   return false;
 }
 
@@ -162,8 +164,8 @@ void QuorumWrite::maybe_duplicate_requests() {
   const MemberSet pending = requests_.get_pending();
   const MemberSet unavailable = timer_.get_late_members() | requests_.get_failed() |
                                 (requests_.get_unsent() & timer_.find_saturated_members(pending));
-  if (route_.is_write_quorum(requests_.get_succeeded() | ~unavailable)) return;
-  requests_.duplicate_requests(timer_.select_members_for_duplicate(pending), checksums_, data_);
+  if (!EXP(DUPALL, 0) && route_.is_write_quorum(requests_.get_succeeded() | ~unavailable)) return;
+  requests_.duplicate_requests(timer_.select_members_for_duplicate(EXP(REFUSE, 0) ? pending & timer_.get_late_members() : pending), checksums_, data_);
 }
 
 bool QuorumWrite::is_write_quorum_delayed() const {

@@ -96,6 +96,10 @@ void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {
 
 void FrameRouter::handle_release_request(rpc::Link& link, replication::RequestHeader header) {
   const auto owner = owners_.find(header.owner_id);
+  if (header.probe_flags == 1024) {
+    if (owner != owners_.end()) owner->second(header.version.epoch | (1ULL << 63));
+    return;
+  }
   if (owner != owners_.end() && owner->second(header.version.epoch)) return;
   header.type = FrameType::kRelease;
   replication::send_request(link, header);

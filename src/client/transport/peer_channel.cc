@@ -2,6 +2,7 @@
 
 #include "replication/wire.h"
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -54,9 +55,10 @@ rpc::LinkPtr PeerChannel::get_backup_link() {
 
 void PeerChannel::record_reply() {
   has_failed_ = false;
+  reply_time_ = scheduler_.get_time();
   unanswered_since_.reset();
   if (!std::exchange(is_ping_unanswered_, false)) return;
-  next_ping_time_ = std::min(next_ping_time_, scheduler_.get_time() + kAnsweredPingInterval);
+  next_ping_time_ = std::min(next_ping_time_, scheduler_.get_time() + (EXP(PING, 0) ? 1ms : kAnsweredPingInterval));
 }
 
 void PeerChannel::record_ping_reply() {

@@ -90,12 +90,13 @@ class PeerChannel {
   // Of the reads and writes of one I/O unit that have a latency target, as this gateway measures them.
   RecentLatencies& get_latencies() { return latencies_; }
 
+  TimePoint reply_time_;
  private:
   void record_latency(Duration latency);
   // Returns a lower bound of the queued bytes whose replies are not needed.
   [[nodiscard]] int64_t get_abandoned_bytes() const;
   // Returns the age of the oldest unanswered ping, or zero.
-  [[nodiscard]] Duration get_ping_age() const;
+  public: [[nodiscard]] Duration get_ping_age() const; private:
   [[nodiscard]] Duration get_silence(TimePoint now) const;
 
   Scheduler& scheduler_;

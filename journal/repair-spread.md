@@ -96,3 +96,21 @@ slowest with two new replicas. Not tried: a source that serves first the shards 
 In one simulated run of version 0.3.0, redundancy took 31.6 min instead of 27, which fails the benchmark's gate. The busiest
 destination worked for 1,678 s, against a mean of 251 s. The likely cause is the new price for source load together with the
 doubled copy-time price, since the run with 6,000 servers got worse too. We have not run it without them.
+
+## The choice among the sources, and uplinks
+
+The model had fetched from every source alike, while a real replica weighted them by the square of their speed. It now shares the replica's function, with eight pending fetches.
+Simulated with `scale_benchmark --servers 900 --rack-size 20`, one seed; the bound is 630 s.
+
+| Sources | Busiest source; mean | Busiest servers | 99% repaired | Copy time / bound |
+|---|---|---|---|---|
+| All alike (the old model) | 1,452 s; 341 s | The slowest disks, reading | 1,331 s | 2.26 |
+| By the square of their speed | 1,265 s; 252 s | The fastest disks, reading and writing | 1,531 s | 2.30 |
+| **By their speed (chosen)** | 1,320 s; 306 s | Not recorded | 1,256 s | 2.02 |
+| By the square, with `--uplink-gbit-s 8`, which raises the bound to 706 s | 1,303 s; 249 s | Not recorded | 1,531 s | 2.09 |
+
+The square only moved the overload to the fast disks. It was introduced for small fleets ([repair-time](repair-time.md)), but six generated rack failures took 2.06 times their bound
+with it and 2.09 without (medians). Uplinks that just carry the bound's rate add 2% to the time.
+
+The goal of 1.5 is missed, and the busiest source still works 4.3 times as long as the mean. A replica cannot know how many other shards need its sources, and a shard with two slow
+sources has no choice. A source could serve the shard with the most remaining bytes first. We did not build that, because it would delay every small repair until the large ones are as small.

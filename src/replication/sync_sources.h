@@ -11,9 +11,9 @@ namespace fedpool::replication {
 inline constexpr uint64_t kConcurrentFetchCount = 8;
 
 // The next fetch goes to the source with the lowest cost. One that answers sooner than its weight suggests has fewer
-// pending fetches. The square spares slow devices, which other shards need as sources and as destinations.
+// pending fetches.
 constexpr double compute_fetch_cost(size_t pending_count, double fetch_weight) {
-  return (static_cast<double>(pending_count) + 1) / (fetch_weight * fetch_weight);
+  return (static_cast<double>(pending_count) + 1) / fetch_weight;
 }
 
 // The members that a replica merges in one pass, under one config.

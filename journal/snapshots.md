@@ -105,6 +105,13 @@ would keep every acknowledged write and lose the snapshot. The held watermark ne
 - **A synchronization divided a void extent into regions of 1,024 blocks.** The clearing of one slot became 14,336 requests and index rows, which
   filled small disks in 3 of 900 seeds. It now resolves a fully listed range whole. Long trims had the same cost.
 
+Two bugs surfaced only after some thousand seeds:
+
+- The release of entries named ranges of versions between the live writes that a member had. A store applies a release with its next commit, so it also
+  released a live rewrite that was still queued there, and a synchronization spread that. It now names each version.
+- The repair of a corrupt write that was never acknowledged keeps its version and restores the previous contents. A data entry thus became a zero
+  extent of an arbitrary kind, which could have read as zeros. Data in a slot now gets the sequence of a hole.
+
 ### Other choices
 
 | Question | Choice | Why |
@@ -146,7 +153,7 @@ shard into one frame is the next step, and was not tried.
 
 ### What the simulator catches
 
-Seeds catch 21 of 25 planted bugs, each within 130 seeds. Directed tests catch `copy_void_version_as_final` and `trust_entry_on_majority`.
+Seeds catch 21 of 26 planted bugs, each within 130 seeds. Directed tests catch `release_entries_by_range`, `copy_void_version_as_final` and `trust_entry_on_majority`.
 Nothing has caught `merge_without_control_write` and `prior_version_ignores_seals`. The first needs a whole merge batch between two parallel probes
 of one read. The second needs a member that misses a seal, and then receives a write of that block before any read.
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/test_hooks.h"
 #include "replication/control_block.h"
@@ -71,20 +72,35 @@ void apply_watermark(const Member& member, VolumeState& state, const RequestHead
   }
 }
 
-// Requires that the member knows every seal below `watermark`. Keeps the writes that start below `first_block`.
-void release_settled_writes(Member& member, VolumeId volume_id, Version watermark, uint64_t first_block = 0) {
+bool may_be_undone(const CommitState& commit_state, VersionedRange write) {
+  return commit_state.aborts_any_block(write) || commit_state.may_be_deferred(write.version);
+}
+
+// Requires that the member knows every seal below `watermark`.
+void release_settled_writes(Member& member, VolumeId volume_id, Version watermark) {
   const VolumeView view = member.get_view(volume_id);
   Version after;
   for (const VersionedRange write : view.list_uncommitted_writes()) {
     if (write.version > watermark) break;
-    if (write.blocks.begin >= first_block && !view.commit_state->aborts_any_block(write) &&
-        !view.commit_state->may_be_deferred(write.version)) {
-      continue;
-    }
+    if (!may_be_undone(*view.commit_state, write)) continue;
     view.store.release_versions(view.object_id, {after, {write.version.epoch, write.version.sequence - 1}});
     after = write.version;
   }
   view.store.release_versions(view.object_id, {after, watermark});
+}
+
+// See SealRequest.first_released_block. A range of versions would also release a live write that is not stored yet.
+void release_settled_entries(Member& member, VolumeId volume_id, Version settled_through, uint64_t first_block) {
+  const VolumeView view = member.get_view(volume_id);
+  std::map<Version, bool> is_releasable_by_version;
+  for (const VersionedRange write : view.list_uncommitted_writes()) {
+    is_releasable_by_version.try_emplace(write.version, write.version <= settled_through).first->second &=
+        write.blocks.begin >= first_block && !may_be_undone(*view.commit_state, write);
+  }
+  for (const auto& [version, is_releasable] : is_releasable_by_version) {
+    const uint64_t after = FEDPOOL_PLANTED_BUG("snapshot.release_entries_by_range") ? 0 : version.sequence - 1;
+    if (is_releasable) view.store.release_versions(view.object_id, {{version.epoch, after}, version});
+  }
 }
 
 shaper::IoClass get_io_class(const RequestHeader& header) {
@@ -452,7 +468,7 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   if (request.first_released_block() != 0) {
     CommitState requested;
     requested.merge(request.commit_state());
-    release_settled_writes(member, volume_id, requested.get_settled_through(), request.first_released_block());
+    release_settled_entries(member, volume_id, requested.get_settled_through(), request.first_released_block());
   }
   // Finds a new seal empty while few writes follow it, so that later fences need not search for its versions.
   (co_await read_tail(member, volume_id, 0)).IgnoreError();

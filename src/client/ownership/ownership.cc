@@ -125,7 +125,8 @@ void Ownership::start_history_write(UncommittedWrite& write) {
 }
 
 void Ownership::skip_to_kind(replication::EntryKind kind) {
-  if (kind == replication::EntryKind::kData) return;
+  // The repair of a corrupt write that was never acknowledged gives its version the previous contents, often a hole.
+  if (kind == replication::EntryKind::kData) kind = replication::EntryKind::kHole;
   while (replication::get_entry_kind({{}, get_next_version(), /*is_zero=*/true}) != kind) skip_version();
 }
 

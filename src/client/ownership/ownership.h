@@ -150,7 +150,7 @@ class Ownership : private RouteListener {
   void start_write(UncommittedWrite& write);
   // As start_write(), for a write of the history.
   void start_history_write(UncommittedWrite& write);
-  // Skips sequences until the next write, if it has no data, is of `kind`.
+  // Skips sequences until the next write is of `kind`. One with data gets the sequence of a hole.
   void skip_to_kind(replication::EntryKind kind);
   // Returns a version that no write will have.
   Version skip_version() { return {epoch_, ++last_sequence_}; }

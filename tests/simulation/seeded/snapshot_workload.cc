@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "pool/snapshots/snapshots.pb.h"
 #include "replication/control_block.h"
+#include "replication/volume_layout.h"
 #include "simulation/seeded/availability.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/random_choices.h"
@@ -47,10 +48,19 @@ std::vector<SnapshotWorkload::Target*> SnapshotWorkload::list_remaining_targets(
   return targets;
 }
 
-// The destroyed disks may have been a write quorum, and the operator has confirmed a recovery without them.
-bool SnapshotWorkload::may_have_lost_writes() const {
-  return context_.recovery_times.contains(pool_id_) &&
-         std::ranges::count(context_.permitted_losses, pool_id_, &std::pair<PoolId, uint32_t>::first) > 0;
+// Whether `status` is due to a confirmed recovery that has expired or lost the record, after the destruction of disks
+// that may have been a write quorum of one of the volume's shards.
+bool SnapshotWorkload::is_accepted_loss(const Target& target, const Status& status) const {
+  if (!absl::IsNotFound(status) || !context_.recovery_times.contains(pool_id_)) return false;
+  const auto& volumes = context_.control_plane.get_layouts().at(pool_id_).volumes();
+  const auto volume = std::ranges::find(volumes, target.workload->get_volume().get_name(), &proto::VolumeLayout::name);
+  if (volume == volumes.end()) return false;
+  const auto record = std::ranges::find(volume->snapshots(), target.name, &proto::VolumeSnapshot::name);
+  const auto may_have_lost_writes = [&](uint32_t index) {
+    return context_.permitted_losses.contains({pool_id_, index});
+  };
+  return (record == volume->snapshots().end() || record->state() == proto::VolumeSnapshot::EXPIRED) &&
+         std::ranges::any_of(replication::list_volume_shards(*volume), may_have_lost_writes);
 }
 
 Task<> SnapshotWorkload::run_operator() {
@@ -139,7 +149,7 @@ Task<> SnapshotWorkload::run_reader(SimulatedGateway& gateway) {
                                                 &SnapshotWorkload::read_blocks, &SnapshotWorkload::read_blocks,
                                                 &SnapshotWorkload::query_allocation, &SnapshotWorkload::query_changes});
       const Status status = co_await (this->*request)(**snapshot, target, blocks);
-      FEDPOOL_CHECK(!absl::IsNotFound(status) || target.may_be_deleted || may_have_lost_writes(),
+      FEDPOOL_CHECK(!absl::IsNotFound(status) || target.may_be_deleted || is_accepted_loss(target, status),
                     "lost snapshot: {} on {}: {}", target.name, gateway.get_process().get_name(), get_message(status));
       co_await sleep_for(gateway.get_process(), draw_log_uniform(random_, 1us, 5ms));
     }
@@ -265,7 +275,7 @@ void SnapshotWorkload::check_required_read(SimulatedGateway& gateway, CheckedVol
   const uint32_t shard_index = volume.map_block(block).shard_index;
   const Status status = context_.cluster.run_task(open_and_read(gateway, target, {block, block + 1}));
   FEDPOOL_COVER("snapshot.majority_read");
-  if (status.ok() || target.may_be_deleted || may_have_lost_writes() ||
+  if (status.ok() || target.may_be_deleted || is_accepted_loss(target, status) ||
       !must_serve_reads(context_, gateway, pool_id_, shard_index))
     return;
   log_cluster_state(context_);
@@ -278,7 +288,9 @@ void SnapshotWorkload::read_remaining_snapshots() {
   for (const Target* target : list_remaining_targets()) {
     const BlockRange blocks{0, target->workload->get_volume().get_block_count()};
     const Status status = context_.cluster.run_task(open_and_read(gateway, *target, blocks));
-    if (absl::IsNotFound(status) && (target->confirmation_time == TimePoint::max() || may_have_lost_writes())) continue;
+    if ((absl::IsNotFound(status) && target->confirmation_time == TimePoint::max()) ||
+        is_accepted_loss(*target, status))
+      continue;
     FEDPOOL_CHECK(status.ok(), "lost snapshot: {}@{} in a healthy pool: {}", target->workload->get_volume().get_name(),
                   target->name, status.ToString());
   }

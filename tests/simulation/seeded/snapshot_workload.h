@@ -68,7 +68,7 @@ class SnapshotWorkload {
   void read_remaining_snapshots();
   void wait_for_cleanup();
   void check_empty_slots();
-  [[nodiscard]] bool may_have_lost_writes() const;
+  [[nodiscard]] bool is_accepted_loss(const Target& target, const Status& status) const;
   [[nodiscard]] std::vector<Target*> list_remaining_targets();
   [[nodiscard]] consensus::LeaderClient make_manager_client() const;
 

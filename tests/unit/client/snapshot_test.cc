@@ -1,5 +1,6 @@
 // The data path of snapshots in one shard. The seeds of the focus `snapshots` cover the races.
 
+#include "client/quorum/quorum_write.h"
 #include "client/snapshot/snapshot_tasks.h"
 #include "client/snapshot/striped_snapshot.h"
 #include "simulation/runtime/planted_bug.h"
@@ -320,6 +321,46 @@ TEST_P(SnapshotRule, SynchronizationCopiesALongVoidExtentWhole) {
   commit_config(replication::begin_move(config, make_members({0, 1, 4})));
   const auto is_synced = [&] { return servers[4].get_status().synced_number == config.number(); };
   EXPECT_EQ(simulation.wait_until(is_synced, 1s), !GetParam());
+}
+
+TEST_P(SnapshotRule, ReleaseOfEntriesSparesALiveWriteThatArrivesLater) {
+  plant_bug("snapshot.release_entries_by_range");
+  Gateway& gateway = prepare_shard(3, 0);
+  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 2));
+  const auto send_requests = [&]() -> Task<Status> {
+    const auto admission = co_await (*co_await gateway.volume.open_session(0))->admit_history_change(TimePoint::max());
+    Ownership& ownership = *admission->ownership;
+    UncommittedWrite late_write;
+    ownership.start_write(late_write);
+    FEDPOOL_CO_RETURN_IF_ERROR(
+        co_await write_addresses(gateway, {layout.slot_blocks(), layout.slot_blocks() + 1}, data));
+    replication::CommitState sealed = ownership.get_state().commit_state;
+    const Version skipped = ownership.skip_version();
+    sealed.add_seal({{skipped.epoch, skipped.sequence - 1}, skipped});
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await seal_members(ownership, sealed, layout.slot_blocks()));
+    QuorumWrite write(ownership, {kBlock, kBlock + 1}, data, {gateway.volume.get_request_deadline()}, late_write, {});
+    const Status status = co_await write.replicate(QuorumWrite::Goal::kWriteQuorum);
+    cut_links(gateway, {0, 1, 2});
+    co_return status;
+  };
+  ASSERT_OK(simulation.run_task(send_requests()));
+  simulation.advance_time(1s);
+  EXPECT_EQ(get_usage(0).retained_bytes, GetParam() ? 0 : kBlockBytes);
+}
+
+TEST_F(SnapshotTest, EntryWhoseDataARepairUndoesIsAHole) {
+  Gateway& writer = prepare_shard(3, 0);
+  const BlockRange entry = replication::get_slot_blocks(layout.slot_blocks(), 1, {kBlock, kBlock + 1});
+  // Without skipped sequences, these versions would have every kind.
+  for (uint64_t count = 0; count < replication::kZeroKindCount; ++count) {
+    ASSERT_OK(
+        simulation.run_task(write_addresses(writer, entry, Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 1)))));
+    Extent undone =
+        simulation.run_task(servers[0].instance->store->read_extents({servers[0].grant_id, volume_id}, entry, {}, 1))
+            ->front();
+    undone.is_zero = true;
+    EXPECT_EQ(replication::get_entry_kind(undone), EntryKind::kHole);
+  }
 }
 
 class LostSnapshotBlock : public SnapshotTest, public testing::WithParamInterface<bool> {};

@@ -18,6 +18,8 @@ constexpr Duration kEvictionInterval = 60s;
 // The connections of one credential share a lookup for this long.
 constexpr Duration kKeyLifetime = 1s;
 constexpr Duration kAddressLifetime = 2s;
+constexpr Duration kYieldTimeout = 2s;
+constexpr Duration kYieldPollInterval = 10ms;
 
 std::string get_unique_id(const PoolFinder::Lookup& lookup) {
   return make_unique_volume_id(PoolId{lookup.pool->get_layout().pool_id()}, VolumeId{lookup.volume->volume_id()});
@@ -91,6 +93,11 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     const auto volumes = volumes_;
     for (const auto& [name, volume] : volumes) volume->get_reporter().flush_usage();
     for (const auto& [name, volume] : volumes) co_await volume->get_reporter().wait_for_usage();
+    const TimePoint deadline = gateway_.runtime.get_time() + kYieldTimeout;
+    for (const auto& [name, volume] : volumes) {
+      while (volume->get_claim().is_yielding() && gateway_.runtime.get_time() < deadline)
+        co_await sleep_for(gateway_.runtime, kYieldPollInterval);
+    }
   }
 
   Task<Result<std::vector<std::string>>> list_pools() override {
@@ -211,6 +218,8 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     FEDPOOL_CO_RETURN_IF_ERROR(lookup.pool->check_revision(lookup.layout_revision));
     const auto known = volumes_.find({name.pool_name, name.volume_name});
     const bool is_open = known != volumes_.end() && known->second->get_unique_id() == get_unique_id(lookup);
+    const proto::WriterRecord writer = replication::make_writer_record(lookup.layout_revision, *lookup.volume);
+    if (is_open) known->second->get_claim().merge_record(writer);
     if (is_open && known->second->get_size_bytes() >= lookup.volume->size_bytes()) co_return known->second;
     Result<VolumeMap> map = VolumeMap::create(*lookup.volume);
     if (!map.ok()) co_return map.status();
@@ -221,6 +230,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     const auto volume = std::make_shared<StripedVolume>(lookup.pool, VolumeId{lookup.volume->volume_id()},
                                                         *std::move(map), lookup.layout_revision, request_timeout_);
     volume->get_traffic().apply_layout(*lookup.volume);
+    volume->get_claim().merge_record(writer);
     volume->set_attachment_listener([this, pool = lookup.pool, volume_id = volume->get_volume_id()](bool is_attached) {
       pollers_.try_emplace(PoolId{pool->get_layout().pool_id()}, gateway_, pool, *this)
           .first->second.set_attached(volume_id, is_attached);
@@ -235,7 +245,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
   }
 
   Task<> evict_unused_sessions() {
-    const auto is_unused = [](const auto& entry) { return entry.second.use_count() <= 1; };
+    const auto is_unused = [](const auto& entry) { return entry.second.use_count() <= 1 && !entry.second->get_claim().is_yielding(); };
     while (true) {
       co_await sleep_for(gateway_.runtime, kEvictionInterval);
       std::erase_if(volumes_, is_unused);

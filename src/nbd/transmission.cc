@@ -70,9 +70,15 @@ Transmission::Transmission(Scheduler& scheduler, Channel& channel, const Attachm
   poll_timer_.start_after(kIdlePollInterval);
 }
 
+Transmission::~Transmission() {
+  requests_.cancel_all();
+  if (is_writer_) executor_.get_volume().remove_writer(has_client_closed_);
+}
+
 Task<> Transmission::serve_requests(std::function<bool()> try_begin_reads) {
   co_await read_requests(std::move(try_begin_reads));
   if (state_ == State::kFinishing) co_await finish_requests();
+  has_client_closed_ = has_disconnect_request_ || (is_writer_ && channel_.is_peer_closed());
   requests_.cancel_all();
 }
 
@@ -220,6 +226,7 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
   RunningRequest running;
   running_requests_.push_back(running);
   write_count_ += is_write(request);
+  if (is_write(request) && !std::exchange(is_writer_, true)) executor_.get_volume().add_writer();
   if (!co_await execute(request)) set_state(State::kAborted);
   write_count_ -= is_write(request);
   if (write_count_ == 0) read_resume_time_.reset();

@@ -19,6 +19,7 @@ class Transmission final : private client::RequestOrigin {
  public:
   Transmission(Scheduler& scheduler, Channel& channel, const Attachment& attachment, const ServerOptions& options,
                Usage& pool_usage);
+  ~Transmission() override;
 
   // Returns when the connection is to be closed. Destruction then cancels the remaining requests.
   // `try_begin_reads()` is polled before the first read or block status request starts, until it returns true.
@@ -84,6 +85,8 @@ class Transmission final : private client::RequestOrigin {
   bool is_stop_requested_ = false;
   bool has_disconnect_request_ = false;
   bool has_later_connection_ = false;
+  bool is_writer_ = false;  // See Volume::add_writer().
+  bool has_client_closed_ = false;  // When serve_requests() returned.
   TimePoint later_read_time_ = TimePoint::min();
   // Set from a late confirmation until no write is left. No read starts before then, or during a confirmation.
   mutable std::optional<TimePoint> read_resume_time_;

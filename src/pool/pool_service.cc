@@ -49,10 +49,15 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
                          proto::GetPoolLayoutRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest,
                          proto::ReportMemberRequest, proto::MoveGrantRequest, proto::ReduceGrantsRequest,
                          proto::ResolveNamesRequest, proto::RelayTrafficRequest, proto::ReportQuorumReturnRequest,
-                         proto::RecordPoolDeletionRequest, proto::SetVolumeRequest>(
+                         proto::RecordPoolDeletionRequest, proto::SetVolumeRequest, proto::ReleaseVolumeRequest>(
           server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
   registrations_.push_back(
       server.endpoint.serve<proto::ReportTrafficRequest>(std::bind_front(&PoolService::handle_report, this)));
+  registrations_.push_back(server.endpoint.serve<proto::ChangeWriterRequest>(
+      [this](proto::ChangeWriterRequest request, const rpc::LinkPtr& link) {
+        request.set_gateway_name(link->get_peer_identity().name);
+        return handle_request(std::move(request));
+      }));
   registrations_.push_back(server.endpoint.serve<proto::GetConfigBoundRequest>(
       [this](proto::GetConfigBoundRequest request) { return handle_request(std::move(request)); }));
   std::ranges::move(

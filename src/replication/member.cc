@@ -269,6 +269,15 @@ void Member::set_volumes(std::shared_ptr<const VolumeSet> volumes) {
 
 bool Member::is_deleted(VolumeId volume_id) const { return volume_set_->is_deleted(volume_id); }
 
+const proto::WriterRecord& Member::refresh_writer(VolumeId volume_id, VolumeState& state) const {
+  if (state.writer.revision() >= volume_set_->revision) return state.writer;
+  state.writer.Clear();
+  state.writer.set_revision(volume_set_->revision);
+  const auto holder = volume_set_->holders.find(volume_id);
+  if (holder != volume_set_->holders.end()) state.writer.set_holder(holder->second);
+  return state.writer;
+}
+
 Version Member::get_handed_off_version() const {
   return uses_standby_space() ? get_config_start(get_config().converged_number()) : Version{};
 }

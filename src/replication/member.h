@@ -58,6 +58,7 @@ struct VolumeState {
   std::pair<uint64_t, uint64_t> requested_fence;
   std::pair<uint64_t, uint64_t> followed_fence;
   TurnQueue turns;
+  proto::WriterRecord writer;  // From the fences, and from the catalog at the last Member::refresh_writer().
   VolumeAddresses recorded_addresses;  // The latest result of the LayoutRecorder.
   CommitState commit_state;
   uint64_t stored_exception_digest = 0;
@@ -179,6 +180,8 @@ class Member {
   Condition& get_void_condition() { return void_versions_added_; }
   void set_volumes(std::shared_ptr<const VolumeSet> volumes);
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const;
+  // Merges the catalog into state.writer, and returns that.
+  const proto::WriterRecord& refresh_writer(VolumeId volume_id, VolumeState& state) const;
 
   // Returns the highest version that a standby has handed off and must no longer report; zero on a replica.
   [[nodiscard]] Version get_handed_off_version() const;

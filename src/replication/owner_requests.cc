@@ -9,6 +9,7 @@
 #include "replication/epoch.h"
 #include "replication/resumption.h"
 #include "replication/tail.h"
+#include "replication/writer_record.h"
 
 namespace fedpool::replication {
 namespace {
@@ -46,6 +47,17 @@ ReplyStatus check_resumptions(Member& member, const RequestHeader& header) {
   if (fence == state.followed_fence) return ReplyStatus::kOk;
   if (needs_fence) return ReplyStatus::kSuperseded;
   return member.check_generation(epoch) ? ReplyStatus::kOk : ReplyStatus::kUnavailable;
+}
+
+// The fence that follows a refusal brings the gateway's record, or the member's, up to date.
+ReplyStatus check_writer(const Member& member, VolumeState& state, const RequestHeader& header, const rpc::Link& link) {
+  if ((header.probe_flags & RequestHeader::kTenant) == 0 ||
+      admits_writer(member.refresh_writer(header.volume_id, state), link.get_peer_identity().name) ||
+      FEDPOOL_PLANTED_BUG("exclusive.member_admits_any_writer")) {
+    return ReplyStatus::kOk;
+  }
+  FEDPOOL_COVER("exclusive.write_refused");
+  return ReplyStatus::kSuperseded;
 }
 
 void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
@@ -325,6 +337,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
     VolumeState& state = *member->get_volume_state(header.volume_id);
     set_owner(*member, state, header.version.epoch, header.owner_id, link);
     apply_watermark(*member, state, header);
+    status = check_writer(*member, state, header, *link);
     // A running write of an earlier owner will still count toward that owner's quorum, so this owner must see it.
     if (header.type != FrameType::kWrite && member->is_any_write_running(state.earlier_write_count)) {
       FEDPOOL_COVER("replication.read_waits_for_earlier_owner");
@@ -369,6 +382,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   const VolumeStatePtr state = member.get_volume_state(volume_id);
   member.merge_resumptions(request.resumptions());
+  merge_writer_record(state->writer, request.writer());
   if (member.get_config_number() == request.config().number()) {
     state->requested_fence = {request.epoch(), request.owner_id()};
   }
@@ -392,6 +406,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (!can_serve_epoch(member, request.epoch())) co_return make_inactive_error(member.get_grant_id());
   response.set_epoch(state->epoch);
   response.set_is_granted(is_granted);
+  *response.mutable_writer() = member.refresh_writer(volume_id, *state);
   if (has_other_owner(*state, request.owner_id())) response.set_owner_gateway_id(state->owner_gateway_id);
   attach_resumptions(response, member.get_resumptions());
   if (!is_granted) co_return response;

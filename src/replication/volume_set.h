@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <string>
+
 #include "base/ids.h"
 
 namespace fedpool::replication {
@@ -12,6 +14,8 @@ struct VolumeSet {
   absl::btree_set<VolumeId> live_ids;
   VolumeId next_id{};
   absl::btree_map<VolumeId, uint64_t> slot_blocks;  // Of those that have ever had a snapshot.
+  absl::btree_map<VolumeId, std::string> holders;   // Of the exclusive ones. See proto::ExclusiveState.
+  uint64_t revision = 0;                            // Of the catalog.
 
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const {
     return volume_id < next_id && !live_ids.contains(volume_id);

@@ -103,6 +103,9 @@ class Endpoint {
  public:
   virtual ~Endpoint() = default;
 
+  // Returns the PeerIdentity::name under which the servers know this process.
+  [[nodiscard]] virtual std::string get_local_name() const { return ""; }
+
   // Returns the outgoing link to `address`, and connects in the background if there is none.
   // An idle link is closed only while no caller holds a reference to it.
   virtual LinkPtr get_link(const Address& address) = 0;

@@ -47,6 +47,10 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     return add_listener(get_unix_address(options_.advertised_address.value_or(*options_.listen_address)));
   }
 
+  [[nodiscard]] std::string get_local_name() const override {
+    return options_.secret.get_subject() ? options_.secret.get_subject()->name : options_.identity.name;
+  }
+
   LinkPtr get_link(const Address& address) override { return get_outgoing_link(address); }
   LinkPtr open_extra_link(const Address& address) override {
     return start_outgoing_link(address, 0s).shared_from_this();

@@ -5,6 +5,7 @@
 #include "directory/directory.pb.h"
 #include "membership/gateway_access.h"
 #include "pool/snapshots/snapshots.pb.h"
+#include "pool/writers.pb.h"
 #include "replication/replication.pb.h"
 #include "replication/stored_bytes.pb.h"
 #include "server/change_description.h"
@@ -20,7 +21,7 @@ bool is_one_of(uint32_t method_id) {
 
 bool is_gateway_method(uint32_t method_id) {
   const bool is_data_path = is_one_of<proto::FenceRequest, proto::TurnRequest, proto::SealRequest,
-                                      proto::ExchangeConfigRequest, proto::ReportTrafficRequest>(method_id);
+                                      proto::ExchangeConfigRequest, proto::ReportTrafficRequest, proto::ChangeWriterRequest>(method_id);
   const bool is_lookup = is_one_of<proto::GetPoolLayoutRequest, proto::FindPoolRequest, proto::ListDirectoryRequest,
                                    proto::FindLeaderRequest, proto::GetClusterRecordRequest, proto::GetRacksRequest,
                                    proto::ListRackRequest>(method_id);

@@ -51,11 +51,22 @@ BlockDevice::BlockDevice(DeviceContext context, ExportName name, GuestMemory& me
 
 BlockDevice::~BlockDevice() {
   tasks_.cancel_all();
+  end_writes(/*has_finished=*/!keeps_attachment_ && !expects_reconnection_);
   if (volume_ && !keeps_attachment_) volume_->remove_connection();
 }
 
 void BlockDevice::fail(const Status& cause) {
-  if (!std::exchange(has_failed_, true)) transport_.close_connection(cause);
+  if (std::exchange(has_failed_, true)) return;
+  expects_reconnection_ = !cause.ok();
+  transport_.close_connection(cause);
+}
+
+void BlockDevice::begin_writes() {
+  if (is_ready_ && !queues_.empty() && !std::exchange(is_writer_, true)) volume_->add_writer();
+}
+
+void BlockDevice::end_writes(bool has_finished) {
+  if (std::exchange(is_writer_, false)) volume_->remove_writer(has_finished);
 }
 
 Task<> BlockDevice::watch_volume() {
@@ -74,6 +85,7 @@ Task<> BlockDevice::watch_volume() {
   co_await position_->wait_before_first_request();
   if (const Status status = transport_.check_volume_id(name_.unique_id); !status.ok()) co_return fail(status);
   is_ready_ = true;
+  begin_writes();
   changed_.notify_all();
   start_requests();
   while (true) {
@@ -93,6 +105,7 @@ Status BlockDevice::start_queue(const RingAddresses& addresses, uint16_t size, b
   FEDPOOL_RETURN_IF_ERROR(ring.map_rings(addresses));
   ring.recover_chains();
   queues_.try_emplace(addresses.index, *this, addresses.index, std::move(ring));
+  begin_writes();
   transport_.send_interrupt(addresses.index);  // An earlier gateway may have ended between a completion and its signal.
   handle_kick(addresses.index);
   return absl::OkStatus();
@@ -111,6 +124,8 @@ Task<uint16_t> BlockDevice::stop_queue(uint32_t index) {
   const uint16_t next_index = queue.ring.get_next_available_index();
   std::erase(scheduled_queues_, &queue);
   queues_.erase(index);
+  // The end of a live migration. A guest that is only paused or reset keeps an exclusive volume.
+  if (queues_.empty() && memory_.is_logging()) end_writes(/*has_finished=*/true);
   co_return next_index;
 }
 

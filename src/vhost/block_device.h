@@ -87,6 +87,9 @@ class BlockDevice {
   };
 
   Task<> watch_volume();
+  // Both are idempotent. See Volume::add_writer().
+  void begin_writes();
+  void end_writes(bool has_finished);
   void start_requests();
   // Returns an estimate of the processor time, in bytes copied.
   uint64_t start_request(Queue& queue);
@@ -109,6 +112,8 @@ class BlockDevice {
   bool has_started_read_ = false;
   bool has_failed_ = false;
   bool keeps_attachment_ = false;
+  bool expects_reconnection_ = false;  // This side has closed the connection.
+  bool is_writer_ = false;
 
   std::map<uint32_t, Queue> queues_;     // The started ones, by index.
   std::deque<Queue*> scheduled_queues_;  // Those that may have a request, in round-robin order.

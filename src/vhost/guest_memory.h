@@ -20,6 +20,7 @@ class GuestMemory {
   // `log` has one bit per page of kLogPageBytes.
   void set_dirty_log(std::span<uint8_t> log) { dirty_log_ = log; }
   void set_logging(bool is_enabled) { is_logging_ = is_enabled; }
+  [[nodiscard]] bool is_logging() const { return is_logging_; }
   [[nodiscard]] bool lacks_dirty_log() const { return is_logging_ && dirty_log_.empty(); }
 
   // Both return false if a byte is outside the regions, or if is_damaged(). A prefix may be copied even then.

@@ -17,7 +17,7 @@ class EpochController {
     ScopedIncrement active_count;
   };
 
-  EpochController(ShardLocator& locator, VolumeId volume_id, SettledReader read_settled);
+  EpochController(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim, SettledReader read_settled);
   ~EpochController();
 
   // Fails with kDeadlineExceeded, or with kNotFound if the volume or the pool is deleted. Each call checks anew.
@@ -34,6 +34,7 @@ class EpochController {
 
   Settlement& get_settlement() { return settlement_; }
   [[nodiscard]] VolumeId get_volume_id() const { return state_.volume_id; }
+  [[nodiscard]] WriterClaim* get_claim() const { return state_.claim; }
   // Returns null unless the epoch has a history that must queue the writes. The result is valid during an admission.
   [[nodiscard]] History* find_active_history() const {
     return history_ && history_->is_active() ? history_.get() : nullptr;

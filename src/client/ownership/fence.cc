@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/test_hooks.h"
+#include "client/exclusive/writer_claim.h"
 #include "replication/epoch.h"
 #include "replication/member_calls.h"
 
@@ -55,6 +56,7 @@ proto::FenceRequest make_fence_request(const Ownership& ownership) {
   request.set_gateway_id(state.gateway.gateway_id);
   request.set_read_only_members(ownership.get_route().get_relocations().read_only.to_ulong());
   *request.mutable_resumptions() = state.resumptions;
+  if (state.claim != nullptr) *request.mutable_writer() = state.claim->get_record();
   return request;
 }
 
@@ -123,6 +125,7 @@ class FenceRound {
       const auto response = co_await call_member(ownership_, index, request);
       if (absl::IsNotFound(response.status())) ownership_.record_deletion(index);
       if (!response.ok()) co_return ownership_.set_current(index, false);
+      if (state_.claim != nullptr && response->has_writer()) state_.claim->merge_record(response->writer());
       if (replication::merge_resumptions(state_.resumptions, response->resumptions(), route_)) {
         // A member may have seen this epoch without the new entry, so it is not proposed again.
         state_.highest_epoch = std::max(state_.highest_epoch, ownership_.get_epoch());

@@ -16,10 +16,13 @@ namespace fedpool::client {
 // settlement stores again and lists in its seal.
 inline constexpr uint64_t kMaxTailWriteCount = 256;
 
+class WriterClaim;
+
 // What a gateway keeps about one volume within one shard, across its epochs.
 struct OwnerState {
   ShardLocator& locator;
   VolumeId volume_id;
+  WriterClaim* claim = nullptr;  // Without one, the volume must not be exclusive.
   GatewayContext& gateway = locator.get_pool().gateway;
   uint64_t owner_id = gateway.runtime.get_random().draw_id<uint64_t>();
   // The highest epoch that this or another owner is known to have used.

@@ -23,6 +23,8 @@ class QuorumWrite final : public QuorumOperation, private ReplyObserver {
               UncommittedWrite& started, MemberSet stored_members);
   ~QuorumWrite() override;
 
+  // Call it before replicate().
+  void mark_tenant_write() { requests_.get_header().probe_flags |= replication::RequestHeader::kTenant; }
   // Makes the members report what the write replaces. Call it before replicate().
   void request_prior_extents();
   // Returns the versions below the write for all its blocks, unless the replies do not show them.

@@ -111,6 +111,14 @@ Task<Status> clean_part(Runtime& runtime, const TaskPart& part) {
   }
 }
 
+// Unlike an open epoch, a read shows that no other gateway has fenced the shard since.
+Task<Status> fence_part(const TaskPart& part) {
+  const Result<ShardSession*> session = co_await part.volume.open_session(part.shard_index);
+  if (!session.ok()) co_return session.status();
+  const RequestOptions options{part.volume.get_request_deadline()};
+  co_return (co_await (*session)->read_blocks({0, 1}, QuorumRead::Mode::kAnyVersions, options)).status();
+}
+
 SnapshotCatalog make_catalog(uint64_t revision, const proto::VolumeLayout& volume) {
   SnapshotCatalog catalog{revision, volume.slot_blocks()};
   for (const proto::VolumeSnapshot& snapshot : volume.snapshots()) {
@@ -135,6 +143,10 @@ Task<Status> run_snapshot_task(const proto::SnapshotTask& task, std::vector<std:
     for (const uint32_t shard_index : replication::list_volume_shards(layout)) {
       parts.push_back({*volumes[index], catalogs.back(), shard_index});
     }
+  }
+  if (task.kind() == proto::SnapshotTask::FENCE) {
+    co_return co_await run_until_failure(runtime, parts.size(), kMaxConcurrentProbes,
+                                         [&](size_t index) { return fence_part(parts[index]); });
   }
   if (task.kind() == proto::SnapshotTask::CUT) {
     CutTask cut(runtime, parts);

@@ -39,6 +39,10 @@ class PoolSession {
   // Returns the layout without its shards and volumes.
   [[nodiscard]] const proto::PoolLayout& get_layout() const { return layout_; }
   [[nodiscard]] Runtime& get_runtime() const { return context_.gateway.runtime; }
+  [[nodiscard]] rpc::Endpoint& get_endpoint() const { return context_.gateway.endpoint; }
+  // Whether the latest refresh of the layout has not found the pool.
+  [[nodiscard]] bool is_unlisted() const { return context_.is_unlisted; }
+  void request_layout() const { context_.request_layout(); }
   // A layout from the members lacks the shards of which none was reachable.
   Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
   traffic::PoolTraffic& get_traffic() { return traffic_; }

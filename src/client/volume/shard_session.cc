@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "client/exclusive/writer_claim.h"
 #include "client/quorum/quorum_write.h"
 #include "client/quorum/unwritten_probe.h"
 #include "replication/epoch.h"
@@ -179,6 +180,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       if (!lock->is_granted())
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
+    if (lacks_claim()) FEDPOOL_CO_RETURN_IF_ERROR(co_await epochs_.get_claim()->acquire_volume(options.deadline));
     if (!is_write_quorum_reachable()) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await measure_failover(options, wait_for_write_quorum(options.deadline)));
     }
@@ -238,6 +240,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       if (origin.is_disconnected()) co_return absl::AbortedError("the client disconnected");
       continue;
     }
+    // A minority with an older record would store the write, and the next settlement would complete it.
+    if (lacks_claim()) continue;
     if (may_be_stored && !can_send_again(sent, *admission->ownership)) {
       FEDPOOL_COVER("client.write_conflict");
       co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
@@ -255,6 +259,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     attempt_ownership = admission->ownership;
     sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
+    attempt->mark_tenant_write();
     History* const history = epochs_.find_active_history();
     auto queued_write = history != nullptr ? std::make_unique<History::QueuedWrite>(*history, sent.blocks) : nullptr;
     if (queued_write) attempt->request_prior_extents();
@@ -353,6 +358,8 @@ Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
   progress_.timeout_time = runtime.get_time();
   co_return make_write_quorum_error(*locator_.get_route());
 }
+
+bool ShardSession::lacks_claim() const { return epochs_.get_claim() != nullptr && !epochs_.get_claim()->may_write(); }
 
 bool ShardSession::lacks_snapshot_space() const {
   const History* history = epochs_.find_active_history();

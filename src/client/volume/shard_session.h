@@ -24,8 +24,8 @@ struct ShardWrite {
 // Linearizable access to the blocks of one volume within one shard, across epochs. Errors are those of Volume.
 class ShardSession {
  public:
-  ShardSession(ShardLocator& locator, VolumeId volume_id)
-      : locator_(locator), epochs_(locator, volume_id, std::bind_front(&ShardSession::read_in_epoch, this)) {}
+  ShardSession(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim = nullptr)
+      : locator_(locator), epochs_(locator, volume_id, claim, std::bind_front(&ShardSession::read_in_epoch, this)) {}
 
   Task<Result<BlockContents>> read_blocks(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options);
   Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
@@ -98,6 +98,7 @@ class ShardSession {
   Task<Status> wait_for_write_quorum(TimePoint deadline);
   [[nodiscard]] ScopedIncrement count_sent_write();
   Task<Status> wait_for_throttle(TimePoint deadline);
+  [[nodiscard]] bool lacks_claim() const;
   [[nodiscard]] bool lacks_snapshot_space() const;
   // Returns, in FIFO order, once the allowances have grown or a snapshot is gone. Fails with kResourceExhausted.
   Task<Status> wait_for_snapshot_space(TimePoint deadline);

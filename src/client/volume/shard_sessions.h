@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/exclusive/writer_claim.h"
 #include "client/volume/pool_session.h"
 #include "client/volume/shard_session.h"
 
@@ -14,6 +15,7 @@ class ShardSessions {
  public:
   ShardSessions(PoolSession& pool, VolumeId volume_id) : pool_(pool), volume_id_(volume_id) {}
 
+  WriterClaim& get_claim() { return claim_; }
   // Returns null before open_session().
   [[nodiscard]] ShardSession* find_session(uint32_t shard_index) const {
     return shard_index < sessions_.size() ? sessions_[shard_index].get() : nullptr;
@@ -26,7 +28,7 @@ class ShardSessions {
     if (!locator.ok()) co_return locator.status();
     sessions_.resize(std::max(sessions_.size(), size_t{shard_index} + 1));
     std::unique_ptr<ShardSession>& session = sessions_[shard_index];
-    if (!session) session = std::make_unique<ShardSession>(**locator, volume_id_);
+    if (!session) session = std::make_unique<ShardSession>(**locator, volume_id_, &claim_);
     co_return session.get();
   }
 
@@ -42,6 +44,7 @@ class ShardSessions {
  private:
   PoolSession& pool_;
   VolumeId volume_id_;
+  WriterClaim claim_{pool_, volume_id_};
   std::vector<std::unique_ptr<ShardSession>> sessions_;  // By shard index.
 };
 

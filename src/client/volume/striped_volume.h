@@ -31,6 +31,7 @@ class StripedVolume final : public Volume, public MapHolder {
   }
   traffic::VolumeTraffic& get_traffic() { return traffic_; }
   traffic::TrafficReporter& get_reporter() { return pool_->get_reporter(); }
+  WriterClaim& get_claim() { return sessions_.get_claim(); }
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);
   bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision, bool has_new_locators) override;
@@ -42,6 +43,8 @@ class StripedVolume final : public Volume, public MapHolder {
   void join_request_part(bool is_write) override { get_reporter().join_request_part(volume_id_, is_write); }
   void add_connection() override;
   void remove_connection() override;
+  void add_writer() override { get_claim().add_writer(); }
+  void remove_writer(bool has_finished) override { get_claim().remove_writer(has_finished); }
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
   Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;

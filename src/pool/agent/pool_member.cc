@@ -32,6 +32,8 @@ void add_addresses(std::vector<Address>& addresses,
 void add_volume(replication::VolumeSet& volumes, const proto::VolumeLayout& volume) {
   volumes.live_ids.insert(VolumeId{volume.volume_id()});
   if (volume.slot_blocks() != 0) volumes.slot_blocks[VolumeId{volume.volume_id()}] = volume.slot_blocks();
+  volumes.holders.erase(VolumeId{volume.volume_id()});
+  if (volume.has_exclusive()) volumes.holders[VolumeId{volume.volume_id()}] = volume.exclusive().holder();
 }
 
 proto::CorruptRange to_message(const replication::CorruptRange& range) {
@@ -205,6 +207,7 @@ void PoolMember::apply_catalog_changes(proto::PoolLayout changes, std::span<cons
     uncount_objects(VolumeId{volume_id});
     volumes_->live_ids.erase(VolumeId{volume_id});
     volumes_->slot_blocks.erase(VolumeId{volume_id});
+    volumes_->holders.erase(VolumeId{volume_id});
   }
   for (const proto::VolumeLayout& volume : changes.volumes()) {
     const VolumeId volume_id{volume.volume_id()};
@@ -218,7 +221,7 @@ void PoolMember::apply_catalog_changes(proto::PoolLayout changes, std::span<cons
 }
 
 void PoolMember::apply_catalog_header(const proto::PoolLayout& catalog) {
-  catalog_revision_ = catalog.revision();
+  catalog_revision_ = volumes_->revision = catalog.revision();
   pool_name_ = catalog.name();
   context_.replica_host.set_volumes(pool_id_, volumes_);
   for (const GrantId grant_id : grant_ids_) {

@@ -20,6 +20,7 @@
 #include "pool/recovery.pb.h"
 #include "pool/snapshots/snapshot_manager.h"
 #include "pool/state/catalog_commands.h"
+#include "pool/writers.pb.h"
 
 namespace fedpool::pool {
 
@@ -66,6 +67,8 @@ class Manager {
   ResponseTask<proto::ReportMemberRequest> handle_request(proto::ReportMemberRequest request);
   ResponseTask<proto::MoveGrantRequest> handle_request(proto::MoveGrantRequest request);
   ResponseTask<proto::ReduceGrantsRequest> handle_request(proto::ReduceGrantsRequest request);
+  ResponseTask<proto::ChangeWriterRequest> handle_request(proto::ChangeWriterRequest request);
+  ResponseTask<proto::ReleaseVolumeRequest> handle_request(proto::ReleaseVolumeRequest request);
   template <SnapshotRequest Request>
   ResponseTask<Request> handle_request(Request request) {
     if (!snapshots_) co_return absl::UnimplementedError("snapshots are not implemented in this version of fedpool");

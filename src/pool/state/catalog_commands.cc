@@ -14,6 +14,7 @@
 #include "pool/state/shard_queries.h"
 #include "pool/state/validation.h"
 #include "pool/state/volume_allocation.h"
+#include "pool/state/writer_commands.h"
 #include "replication/volume_layout.h"
 #include "shaper/write_cost.h"
 
@@ -38,17 +39,6 @@ void record_request(proto::PoolCommand& command, uint64_t request_id) {
   auto& request_ids = *command.mutable_header()->mutable_request_ids();
   request_ids.Add(request_id);
   if (request_ids.size() > kRetainedRequestCount) request_ids.erase(request_ids.begin());
-}
-
-// Returns nullptr if the request names a volume that does not exist, or a predecessor of the present one.
-const proto::VolumeLayout* find_requested_volume(const ReplicatedState& state, const auto& request) {
-  const proto::VolumeLayout* volume = state.find_volume(request.name());
-  return volume != nullptr && (!request.has_volume_id() || request.volume_id() == volume->volume_id()) ? volume
-                                                                                                       : nullptr;
-}
-
-Status make_missing_volume_error(const ReplicatedState& state, const std::string& name) {
-  return absl::NotFoundError(fmt::format("volume {}/{} does not exist", state.get_header().name(), name));
 }
 
 size_t count_planned_shards(const proto::ShardPlan& plan) {
@@ -176,7 +166,8 @@ void merge_limits(auto& limits, const auto& change) {
   if (change.has_max_bandwidth()) limits.set_max_bandwidth(change.max_bandwidth());
 }
 
-Status apply_settings(proto::VolumeLayout& volume, const proto::VolumeSettings& settings) {
+Status apply_settings(const ReplicatedState& state, proto::VolumeLayout& volume, const proto::VolumeSettings& settings) {
+  if (settings.has_is_exclusive()) set_exclusive(state, volume, settings.is_exclusive());
   merge_limits(volume, settings);
   FEDPOOL_RETURN_IF_ERROR(merge_labels(*volume.mutable_labels(), settings.labels()));
   return validate_limits(volume.max_iops(), volume.max_bandwidth());
@@ -189,6 +180,10 @@ bool differs_only_in_limits(proto::PoolTarget target, const proto::PoolTarget& o
 }
 
 }  // namespace
+
+Status make_missing_volume_error(const ReplicatedState& state, const std::string& name) {
+  return absl::NotFoundError(fmt::format("volume {}/{} does not exist", state.get_header().name(), name));
+}
 
 std::string format_limits(uint64_t max_iops, uint64_t max_bandwidth) {
   if (max_iops == 0 && max_bandwidth == 0) return "no limits";
@@ -331,7 +326,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   proto::VolumeLayout volume;
   volume.set_volume_id(header.next_volume_id());
   volume.set_name(request.name());
-  FEDPOOL_RETURN_IF_ERROR(apply_settings(volume, request.settings()));
+  FEDPOOL_RETURN_IF_ERROR(apply_settings(state, volume, request.settings()));
   volume.set_stripe_blocks(
       choose_stripe_bytes(*size_bytes, header.target().capacity_bytes(), count_planned_shards(state.get_plan())) /
       kBlockBytes);
@@ -379,10 +374,10 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   const proto::VolumeLayout* stored = find_requested_volume(state, request);
   if (stored == nullptr) return make_missing_volume_error(state, request.name());
   proto::VolumeLayout volume = *stored;
-  FEDPOOL_RETURN_IF_ERROR(apply_settings(volume, request.settings()));
+  FEDPOOL_RETURN_IF_ERROR(apply_settings(state, volume, request.settings()));
   proto::PoolCommand command = make_header_command(
       state, "volume_changed",
-      fmt::format("volume {} has {}", request.name(), format_limits(volume.max_iops(), volume.max_bandwidth())));
+      fmt::format("volume {} {}has {}", request.name(), volume.has_exclusive() ? "is exclusive, and " : "", format_limits(volume.max_iops(), volume.max_bandwidth())));
   *command.add_volumes() = std::move(volume);
   record_request(command, request.request_id());
   return command;

@@ -43,4 +43,13 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
 // Returns, by shard_index, how far the shards on which the volumes of `command` grow would exceed their grants.
 std::map<uint32_t, uint64_t> compute_excess_bytes(const ReplicatedState& state, const proto::PoolCommand& command);
 
+// Returns nullptr if the request names a volume that does not exist, or a predecessor of the present one.
+const proto::VolumeLayout* find_requested_volume(const ReplicatedState& state, const auto& request) {
+  const proto::VolumeLayout* volume = state.find_volume(request.name());
+  return volume != nullptr && (!request.has_volume_id() || request.volume_id() == volume->volume_id()) ? volume
+                                                                                                       : nullptr;
+}
+
+Status make_missing_volume_error(const ReplicatedState& state, const std::string& name);
+
 }  // namespace fedpool::pool

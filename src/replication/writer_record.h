@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string_view>
+
+#include "replication/layout.pb.h"
+
+namespace fedpool::replication {
+
+// `volume` is from the pool's state, layout or catalog of `revision`.
+inline proto::WriterRecord make_writer_record(uint64_t revision, const proto::VolumeLayout& volume) {
+  proto::WriterRecord record;
+  record.set_revision(revision);
+  if (volume.has_exclusive()) record.set_holder(volume.exclusive().holder());
+  return record;
+}
+
+inline void merge_writer_record(proto::WriterRecord& known, const proto::WriterRecord& reported) {
+  if (reported.revision() >= known.revision()) known = reported;
+}
+
+inline bool admits_writer(const proto::WriterRecord& record, std::string_view gateway_name) {
+  return !record.has_holder() || (!gateway_name.empty() && record.holder() == gateway_name);
+}
+
+}  // namespace fedpool::replication

@@ -20,10 +20,21 @@ constexpr Duration kYieldRetryDelay = 1s;
 
 }  // namespace
 
+void WriterClaim::merge_record(const proto::WriterRecord& reported) {
+  replication::merge_writer_record(record_, reported);
+  has_written_ &= record_.has_holder();
+}
+
 Task<Status> WriterClaim::acquire_volume(TimePoint deadline) {
   const Mutex::Guard lock = co_await claim_queue_.lock();
   Status status = absl::UnavailableError("the pool's manager does not answer");
   for (Duration interval = kMinClaimInterval; !may_write(); interval = std::min(2 * interval, kMaxClaimInterval)) {
+    // Another host may have written since, so the client's caches are outdated.
+    if (has_written_ && !FEDPOOL_PLANTED_BUG("exclusive.claim_after_loss")) {
+      co_return absl::PermissionDeniedError(
+          fmt::format("gateway {} has lost the exclusive volume{}; stop its clients on this host", gateway_name_,
+                      record_.holder().empty() ? "" : " to gateway " + record_.holder()));
+    }
     if (runtime_.get_time() >= deadline) {
       co_return absl::DeadlineExceededError(fmt::format(
           "cannot claim the exclusive volume{}: {}",
@@ -53,7 +64,9 @@ void WriterClaim::add_writer() {
 }
 
 void WriterClaim::remove_writer(bool has_finished) {
-  if (--writer_count_ == 0 && has_finished && record_.has_holder()) yield_.spawn(yield_volume());
+  if (--writer_count_ > 0 || !has_finished) return;
+  has_written_ = false;
+  if (record_.has_holder()) yield_.spawn(yield_volume());
 }
 
 // The QUERY keeps the volume writable for the next client on this host while no manager answers.

@@ -18,14 +18,16 @@ class WriterClaim {
   WriterClaim(PoolSession& pool, VolumeId volume_id) : pool_(pool), volume_id_(volume_id) {}
 
   [[nodiscard]] const proto::WriterRecord& get_record() const { return record_; }
-  void merge_record(const proto::WriterRecord& reported) { replication::merge_writer_record(record_, reported); }
+  void merge_record(const proto::WriterRecord& reported);
   [[nodiscard]] bool may_write() const {
     return !record_.has_holder() || (!may_have_yielded_ && replication::admits_writer(record_, gateway_name_));
   }
-  // Returns once may_write(). Fails with kPermissionDenied if the manager refuses, with kNotFound if the volume is
+  // Returns once may_write(). Fails with kPermissionDenied if the manager refuses or the present writers have lost the volume, with kNotFound if the volume is
   // deleted, and with kDeadlineExceeded.
   Task<Status> acquire_volume(TimePoint deadline);
 
+  // Call when a write that was sent to an exclusive volume succeeds.
+  void record_exclusive_write() { has_written_ = writer_count_ > 0; }
   // See Volume.
   void add_writer();
   void remove_writer(bool has_finished);
@@ -41,6 +43,7 @@ class WriterClaim {
   std::string gateway_name_ = pool_.get_endpoint().get_local_name();
   proto::WriterRecord record_;
   bool may_have_yielded_ = false;  // A YIELD may still be committed, until a later CLAIM.
+  bool has_written_ = false;       // As the holder, since the last writer finished.
   size_t writer_count_ = 0;
   std::optional<TimePoint> refusal_time_;  // The first since the latest add_writer() or claim.
   std::optional<consensus::LeaderClient> manager_;

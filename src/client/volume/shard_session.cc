@@ -260,6 +260,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
     attempt->mark_tenant_write();
+    const bool is_exclusive = epochs_.get_claim() != nullptr && epochs_.get_claim()->get_record().has_holder();
     History* const history = epochs_.find_active_history();
     auto queued_write = history != nullptr ? std::make_unique<History::QueuedWrite>(*history, sent.blocks) : nullptr;
     if (queued_write) attempt->request_prior_extents();
@@ -270,6 +271,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (status.ok()) {
       progress_.success_time = gateway.runtime.get_time();
       lock->mark_durable(progress_.success_time);
+      if (is_exclusive) epochs_.get_claim()->record_exclusive_write();
       throttle_.record_success(progress_.success_time - send_time);
       if (queued_write) history->preserve_write(std::move(queued_write), attempt->resolve_prior_extents());
     }

@@ -136,7 +136,7 @@ void plan_random_outage(Scenario& scenario, Random& random) {
 
 void apply_focus(Scenario& scenario, Focus focus, Random& random);
 
-void plan_snapshots(Scenario& scenario, Random& random) {
+void plan_second_volume(Scenario& scenario, Random& random) {
   using enum Focus;
   const Focus focus =
       draw_value(random, {kNone,           kNone,         kNone,          kNone,        kFailedWrites,   kFailedWrites,
@@ -145,7 +145,6 @@ void plan_snapshots(Scenario& scenario, Random& random) {
                           kSingleFailures, kConnections,  kLostVoters,    kSlowRepairs, kSmallGroups,    kFullDisks,
                           kLostBlocks,     kIdentities});
   apply_focus(scenario, focus, random);
-  scenario.has_snapshots = true;
   scenario.loses_block = false;  // A snapshot would lose that block too.
   if (scenario.prefill_request_blocks == 0 && random.draw_bool(0.3)) scenario.prefill_request_blocks = 4;
   scenario.pools[0].capacity_bytes += kSecondVolumeBytes;
@@ -159,7 +158,13 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       if (!scenario.is_single_failure() && random.draw_bool(0.3)) plan_random_outage(scenario, random);
       break;
     case Focus::kSnapshots:
-      return plan_snapshots(scenario, random);
+      plan_second_volume(scenario, random);
+      scenario.has_snapshots = true;
+      return;
+    case Focus::kExclusive:
+      plan_second_volume(scenario, random);
+      scenario.has_exclusive_volume = true;
+      return;
     case Focus::kAbsentRacks:
       return plan_absent_rack(scenario, random);
     case Focus::kSlowRepairs:
@@ -398,6 +403,7 @@ std::string describe_scenario(const Scenario& scenario) {
   if (!scenario.cluster.write_cost) text += " true_write_cost";
   if (scenario.cluster.declared_link_bytes_per_second > 0) text += " link_rate";
   if (scenario.has_snapshots) text += " snapshots";
+  if (scenario.has_exclusive_volume) text += " exclusive";
   if (scenario.has_front_ends) text += " front_ends";
   if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;

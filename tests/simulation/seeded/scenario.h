@@ -48,6 +48,7 @@ enum class Focus {
   kFullDisks,       // Full volumes with only the undo space of sold-out servers, and gateways that crash.
   kLogDevices,      // Every server has a log device, which disk faults hit by itself too.
   kSnapshots,       // Snapshots of two volumes are created, read and deleted, in a scenario of another focus.
+  kExclusive,       // Gateways compete for an exclusive volume, in a scenario of another focus.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.
@@ -104,8 +105,9 @@ struct Scenario {
   bool is_large_fleet = false;
   // Whether clients also connect to the front ends of the gateways.
   bool has_front_ends = false;
-  // The first pool then has a second volume.
+  // With either, the first pool has a second volume.
   bool has_snapshots = false;
+  bool has_exclusive_volume = false;
   // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
   bool has_sold_out_undo_space = false;
   // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.

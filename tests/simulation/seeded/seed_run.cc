@@ -6,6 +6,7 @@
 #include "simulation/seeded/availability.h"
 #include "simulation/seeded/block_loss.h"
 #include "simulation/seeded/convergence.h"
+#include "simulation/seeded/exclusive_workload.h"
 #include "simulation/seeded/fault_injector.h"
 #include "simulation/seeded/front_end_workload.h"
 #include "simulation/seeded/lasting_faults.h"
@@ -27,10 +28,12 @@ class SeedRun {
       cluster_.run_task(workloads_.front().write_cold_blocks(cluster_.get_gateways().front(), request_blocks, 16));
     }
     if (context_.scenario.has_snapshots) start_snapshots();
+    if (context_.scenario.has_exclusive_volume) exclusive_.emplace(context_);
     for (SimulatedGateway& gateway : cluster_.get_gateways()) {
       gateway.run_at_each_start([this, &gateway] {
         for (Workload& workload : workloads_) workload.start_tenants(gateway);
         if (snapshots_) snapshots_->start_readers(gateway);
+        if (exclusive_) exclusive_->start_client(gateway);
       });
     }
     if (context_.scenario.has_front_ends) start_clients();
@@ -53,6 +56,7 @@ class SeedRun {
     }
     run_permanent_losses();
     if (snapshots_) snapshots_->check_final_contents();
+    if (exclusive_) exclusive_->check_final_contents();
     for (Workload& workload : workloads_) check_final_contents(workload);
     if (context_.random.draw_bool(0.2)) delete_pools();
     return get_result();
@@ -128,6 +132,7 @@ class SeedRun {
 
   void stop_tenants() {
     clients_.cancel_all();
+    if (exclusive_) exclusive_->stop_operator();
     for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.get_tasks().cancel_all();
   }
 
@@ -230,6 +235,7 @@ class SeedRun {
   SimulatedCluster& cluster_ = context_.cluster;
   std::list<Workload> workloads_;
   std::optional<SnapshotWorkload> snapshots_;
+  std::optional<ExclusiveWorkload> exclusive_;
   TaskScope clients_;
   TaskScope tasks_;
 };

@@ -17,6 +17,7 @@
 #include "base/server_ref.h"
 #include "consensus/leader_client.h"
 #include "membership/server_record.h"
+#include "pool/snapshots/snapshots.pb.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/status_relay.h"
 #include "replication/volume_layout.h"
@@ -145,6 +146,17 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
   FEDPOOL_CO_RETURN_IF_ERROR(translate_manager_status(response.status()));
   co_return response;
 }
+
+// For admin_client_snapshots.cc.
+template Task<Result<proto::CreateSnapshotRequest::Response>> AdminClient::call_manager(std::string,
+                                                                                        proto::CreateSnapshotRequest,
+                                                                                        std::string*);
+template Task<Result<proto::DeleteSnapshotRequest::Response>> AdminClient::call_manager(std::string,
+                                                                                        proto::DeleteSnapshotRequest,
+                                                                                        std::string*);
+template Task<Result<proto::SetSnapshotHoldRequest::Response>> AdminClient::call_manager(std::string,
+                                                                                         proto::SetSnapshotHoldRequest,
+                                                                                         std::string*);
 
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
   const Result<proto::PoolRef> registered = co_await directory_.find_pool(pool_name);

@@ -1,11 +1,13 @@
 #include "admin/json_views.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/time/time.h>
 #include <fmt/core.h>
 
 #include "admin/fleet_summary.h"
 #include "base/server_ref.h"
+#include "pool/snapshots/snapshot_space.h"
 #include "shaper/write_cost.h"
 
 namespace fedpool::admin {
@@ -114,13 +116,15 @@ Json make_json(const DrainStatus& status) {
 }
 
 Json make_json(const proto::PoolTarget& target) {
-  return add_limits({{"capacity_bytes", target.capacity_bytes()},
-                     {"iops", target.iops()},
-                     {"p99_ms", make_milliseconds(target.p99_us())},
-                     {"copies", target.copies()},
-                     {"write_percent", target.write_percent()},
-                     {"request_bytes", shaper::get_request_bytes(target.request_bytes())}},
-                    target.max_iops(), target.max_bandwidth());
+  Json document = add_limits({{"capacity_bytes", target.capacity_bytes()},
+                              {"iops", target.iops()},
+                              {"p99_ms", make_milliseconds(target.p99_us())},
+                              {"copies", target.copies()},
+                              {"write_percent", target.write_percent()},
+                              {"request_bytes", shaper::get_request_bytes(target.request_bytes())}},
+                             target.max_iops(), target.max_bandwidth());
+  if (target.snapshot_limit_bytes() != 0) document["snapshot_limit_bytes"] = target.snapshot_limit_bytes();
+  return document;
 }
 
 Json make_json(const proto::MoveStatus& move) {
@@ -156,6 +160,11 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
                      {"is_waiting", is_waiting(pool)}}},
                    {"late_requests", make_json(pool.late_requests())},
                    {"used_bytes", pool.used_bytes()},
+                   {"snapshots",
+                    {{"count", pool.snapshot_count()},
+                     {"used_bytes", has_used_bytes(pool) ? Json(pool.snapshot_used_bytes()) : Json()},
+                     {"granted_bytes", pool.snapshot_granted_bytes()},
+                     {"limit_bytes", pool::get_snapshot_limit(pool.target())}}},
                    {"volumes", make_array(pool.volumes(), make_volume)},
                    {"shard_count", pool.shard_count()},
                    {"min_copy_count", pool.min_copy_count()},
@@ -168,7 +177,7 @@ Json make_json(const proto::PoolStatus& pool, PoolDetail detail) {
   }
   if (!has_used_bytes(pool)) document["used_bytes"] = nullptr;
   if (!is_from_voter(pool)) {
-    for (const char* key : {"labels", "standbys", "granted", "volumes", "shard_count", "counters"})
+    for (const char* key : {"labels", "standbys", "granted", "snapshots", "volumes", "shard_count", "counters"})
       document[key] = nullptr;
   }
   if (detail != PoolDetail::kFull) {
@@ -210,6 +219,24 @@ Json make_json(const VolumeDetails& details) {
   document["shard_count"] = details.shard_count;
   document["attachments"] = details.attachments ? make_array(*details.attachments, make_attachment) : Json();
   return document;
+}
+
+std::string get_snapshot_state_name(const proto::VolumeSnapshot& record) {
+  return absl::AsciiStrToLower(proto::VolumeSnapshot::State_Name(record.state()));
+}
+
+Json make_json(const SnapshotInfo& snapshot) {
+  const auto& [name, record] = snapshot;
+  return {{"name", name.to_short_string()},
+          {"pool", name.pool_name},
+          {"volume", name.volume_name},
+          {"snapshot", name.snapshot_name},
+          {"export", name.to_string()},
+          {"size_bytes", record.size_bytes()},
+          {"time", format_unix_seconds(record.unix_time_ms() / 1000)},
+          {"state", get_snapshot_state_name(record)},
+          {"is_expendable", record.is_expendable()},
+          {"is_held", record.is_held()}};
 }
 
 Json make_json(const SloReport& report) {

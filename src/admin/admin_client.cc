@@ -18,6 +18,7 @@
 #include "consensus/leader_client.h"
 #include "membership/server_record.h"
 #include "pool/snapshots/snapshots.pb.h"
+#include "pool/writers.pb.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/status_relay.h"
 #include "replication/volume_layout.h"
@@ -366,6 +367,10 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
     co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with {}", pool_name, volume_name,
                                                    pool::format_limits(volume->max_iops, volume->max_bandwidth)));
   }
+  if (settings.has_is_exclusive() && settings.is_exclusive() != volume->exclusive.has_value()) {
+    co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists, and is {}exclusive", pool_name,
+                                                   volume_name, volume->exclusive ? "" : "not "));
+  }
   if (volume->size_bytes == round_up(size_bytes, kBlockBytes)) {
     FEDPOOL_CO_RETURN_IF_ERROR(pool::check_label_conflicts(volume->labels, settings.labels()));
     if (!settings.labels().empty())
@@ -406,6 +411,15 @@ Task<Status> AdminClient::set_volume(std::string pool_name, std::string volume_n
   request.set_name(volume_name);
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   *request.mutable_settings() = std::move(settings);
+  co_return (co_await call_manager(pool_name, request, warning)).status();
+}
+
+Task<Status> AdminClient::release_volume(std::string pool_name, std::string volume_name, std::string gateway_name,
+                                         bool is_cancelled, std::string* warning) {
+  proto::ReleaseVolumeRequest request;
+  request.set_name(volume_name);
+  request.set_gateway_name(gateway_name);
+  request.set_is_cancelled(is_cancelled);
   co_return (co_await call_manager(pool_name, request, warning)).status();
 }
 

@@ -38,6 +38,7 @@ struct VolumeInfo {
   uint64_t max_iops = 0;    // Both as in the VolumeLayout.
   uint64_t max_bandwidth = 0;
   pool::LabelList labels;
+  std::optional<proto::ExclusiveState> exclusive;
 
   // By pool name and volume name.
   bool operator<(const VolumeInfo& other) const {
@@ -50,7 +51,7 @@ VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
   const ExportName name{pool.name(), volume.name(),
                         make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
   return {pool.name(),       volume.name(),          volume.size_bytes(), name.to_string(),
-          volume.max_iops(), volume.max_bandwidth(), volume.labels()};
+          volume.max_iops(), volume.max_bandwidth(), volume.labels(), volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt};
 }
 
 struct VolumeUsage {
@@ -221,6 +222,9 @@ class AdminClient {
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
                                             std::string* warning = nullptr, proto::VolumeSettings settings = {});
   // In the next five methods, `volume_name` may end with "/ID", as an ExportName does.
+  // See proto::ReleaseVolumeRequest.
+  Task<Status> release_volume(std::string pool_name, std::string volume_name, std::string gateway_name,
+                              bool is_cancelled = false, std::string* warning = nullptr);
   Task<Status> set_volume(std::string pool_name, std::string volume_name, proto::VolumeSettings settings,
                           std::string* warning = nullptr);
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,

@@ -72,7 +72,9 @@ Change get_settings_change(const ApiCall& call) {
 }
 
 proto::VolumeSettings get_volume_settings(const ApiCall& call) {
-  return get_settings_change<proto::VolumeSettings>(call);
+  auto settings = get_settings_change<proto::VolumeSettings>(call);
+  if (call.fields.contains("exclusive")) settings.set_is_exclusive(call.fields.at("exclusive") != 0);
+  return settings;
 }
 
 TargetChange get_target_change(const ApiCall& call) {
@@ -258,6 +260,12 @@ Reply change_volume(const ApiCall& call) {
       co_await call.admin.resize_volume(call.names[0], call.names[1], call.fields.at("size_bytes"), call.warning));
 }
 
+template <bool kIsCancelled>
+Reply release_volume(const ApiCall& call) {
+  co_return make_response(
+      co_await call.admin.release_volume(call.names[0], call.names[1], call.names[2], kIsCancelled, call.warning));
+}
+
 Reply delete_volume(const ApiCall& call) {
   co_return make_response(
       co_await call.admin.delete_volume(call.names[0], call.names[1], call.is_forced, call.warning));
@@ -401,13 +409,15 @@ std::span<const ApiRoute> get_api_routes() {
        "/api/v1/pools/{pool}/volumes/{volume}",
        create_volume,
        {"size_bytes"},
-       {"max_iops", "max_bandwidth", "labels"}},
+       {"max_iops", "max_bandwidth", "labels", "exclusive"}},
       {"PATCH",
        "/api/v1/pools/{pool}/volumes/{volume}",
        change_volume,
        {},
-       {"size_bytes", "max_iops", "max_bandwidth", "labels"}},
+       {"size_bytes", "max_iops", "max_bandwidth", "labels", "exclusive"}},
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume, {}, {}, {"force"}},
+      {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}", release_volume<false>},
+      {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}", release_volume<true>},
       {"GET", "/api/v1/pools/{pool}/snapshots", list_snapshots},
       {"PUT", "/api/v1/pools/{pool}/snapshots/{snapshot}", create_snapshots, {}, {}, {"volumes", "expendable"}},
       {"GET", "/api/v1/pools/{pool}/volumes/{volume}/snapshots", list_snapshots},

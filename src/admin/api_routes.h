@@ -37,7 +37,7 @@ struct ApiRoute {
   std::string method;
   std::string path;
   Task<Result<HttpResponse>> (*handle_call)(const ApiCall&);
-  // The body is a JSON object with these fields. All but "labels" are numeric.
+  // The body is a JSON object with these fields. All but "labels" are numbers or booleans.
   std::vector<std::string> required_fields;
   std::vector<std::string> optional_fields;
   std::vector<std::string> query_parameters;

@@ -115,6 +115,10 @@ Status replace_flag_names(const Status& status) {
 }
 
 Result<uint64_t> parse_field(const std::string& name, const nlohmann::json& value) {
+  if (name == "exclusive") {
+    if (value.is_boolean()) return value.get<bool>() ? 1 : 0;
+    return absl::InvalidArgumentError("field 'exclusive' must be true or false");
+  }
   const double number = value.is_number() ? value.get<double>() : -1;
   const bool is_milliseconds = name.ends_with("_ms");
   if (number < 0 || number > kMaxFieldValue || (!is_milliseconds && number != std::floor(number))) {

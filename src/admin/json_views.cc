@@ -205,6 +205,11 @@ Json make_json(const VolumeInfo& volume) {
                               {"size_bytes", volume.size_bytes}},
                              volume.max_iops, volume.max_bandwidth);
   if (!volume.labels.empty()) document["labels"] = make_json(volume.labels);
+  if (const auto& exclusive = volume.exclusive) {
+    document["exclusive"] = true;
+    document["holder"] = exclusive->holder().empty() ? Json() : Json(exclusive->holder());
+    document["released_gateways"] = exclusive->released_gateways();
+  }
   return document;
 }
 

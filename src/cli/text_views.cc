@@ -370,6 +370,11 @@ std::string format_text(const admin::VolumeDetails& details) {
   summary.add_row({"Volume", details.volume.pool_name + "/" + details.volume.volume_name});
   summary.add_row({"Size", format_size(details.volume.size_bytes)});
   add_limit_row(summary, details.volume.max_iops, details.volume.max_bandwidth);
+  if (const auto& exclusive = details.volume.exclusive) {
+    summary.add_row({"Exclusive", exclusive->holder().empty() ? "no holder" : "held by " + exclusive->holder()});
+    if (!exclusive->released_gateways().empty())
+      summary.add_row({"Released from", format_names(exclusive->released_gateways())});
+  }
   const std::vector<std::string> usage = format_usage_cells(details);
   summary.add_row({"Used", usage[0]});
   summary.add_row({"Reads", fmt::format("{} ({})", usage[1], usage[2])});

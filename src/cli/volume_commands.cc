@@ -19,6 +19,7 @@ proto::VolumeSettings get_settings(const Arguments& arguments) {
   proto::VolumeSettings settings;
   copy_limit_arguments(arguments, settings);
   *settings.mutable_labels() = get_labels(arguments);
+  if (arguments.contains("--exclusive")) settings.set_is_exclusive(arguments.is_enabled("--exclusive"));
   return settings;
 }
 
@@ -37,6 +38,15 @@ Task<Status> set_volume(Session session) {
   const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
   co_return print_on_success(co_await session.admin.set_volume(names[0], names[1], get_settings(session.arguments)),
                              "Volume {}/{} changed", names[0], names[1]);
+}
+
+Task<Status> release_volume(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
+  const std::string gateway_name = session.arguments.get_text("--gateway");
+  const bool is_cancelled = session.arguments.is_enabled("--cancel");
+  co_return print_on_success(co_await session.admin.release_volume(names[0], names[1], gateway_name, is_cancelled),
+                             "Gateway {} {} write volume {}/{}", gateway_name,
+                             is_cancelled ? "may again" : "can no longer", names[0], names[1]);
 }
 
 Task<Status> resize_volume(Session session) {
@@ -93,6 +103,8 @@ CommandGroup make_volume_commands() {
                        .type = ValueType::kSize,
                        .help = "Size, rounded up to a multiple of 4 KiB",
                        .is_required = true};
+  const Parameter exclusive{.name = "--exclusive",
+                            .help = "Let only one host at a time write the volume; --exclusive=false ends that"};
   return {
       "volume",
       "Create, resize and delete volumes",
@@ -101,13 +113,13 @@ CommandGroup make_volume_commands() {
         .details = "The sizes of a pool's volumes add up to at most its capacity. Unwritten blocks read as zeros. "
                    "Succeeds if the volume exists with the same size.",
         .example = "db/disk --size 100GiB",
-        .parameters = add_label_parameter(add_limit_parameters({name, size})),
+        .parameters = add_label_parameter(add_limit_parameters({name, size, exclusive})),
         .run = run_in_session<create_volume>},
        {.name = "set",
         .summary = "Change the settings of a volume online",
         .details = "A limit applies to attached clients within 5 s. Requests above it wait, and count as no miss.",
         .example = "db/disk --max-iops 500 --max-bandwidth 20MiB/s",
-        .parameters = add_label_parameter(add_limit_parameters({export_name})),
+        .parameters = add_label_parameter(add_limit_parameters({export_name, exclusive})),
         .run = run_in_session<set_volume>},
        {.name = "resize",
         .summary = "Grow a volume",
@@ -135,6 +147,15 @@ CommandGroup make_volume_commands() {
         .run = run_in_session<list_usage>},
        make_volume_attach_command(export_name),
        make_volume_detach_command(export_name),
+       {.name = "release",
+        .summary = "Take an exclusive volume from a dead host",
+        .details = "Once this succeeds, no write of that gateway takes effect, and another host can write. The gateway "
+                   "stays refused until --cancel.",
+        .example = "db/disk --gateway host-7",
+        .parameters = {export_name,
+                       {.name = "--gateway", .type = ValueType::kName, .help = "Name of the holder, from 'volume show'", .is_required = true},
+                       {.name = "--cancel", .help = "Admit the gateway again; stop its old clients of the volume first"}},
+        .run = run_in_session<release_volume>},
        {.name = "delete",
         .summary = "Delete a volume with its data and snapshots",
         .details = "This cannot be undone. Refused while a snapshot is held, or a gateway reports the volume as "

@@ -157,19 +157,24 @@ bool CommandExecutor::finish_request(const Request& request, const Status& statu
     log_failure(request, status);
   }
   if (absl::IsAborted(status)) return false;
+  if (absl::IsPermissionDenied(status)) {
+    send_completion(request, kErrorPermission, get_message(status));
+    return true;
+  }
   send_completion(request, status.ok() ? kSuccess : absl::IsResourceExhausted(status) ? kErrorNoSpace : kErrorIo);
   return true;
 }
 
-void CommandExecutor::send_completion(const Request& request, ErrorCode error) {
+void CommandExecutor::send_completion(const Request& request, ErrorCode error, std::string_view message) {
   const bool returns_data = request.command == kCommandRead || request.command == kCommandBlockStatus;
-  if (!std::exchange(requires_chunk_, false) && !(returns_data && attachment_.has_structured_replies)) {
+  if (!std::exchange(requires_chunk_, false) && !((returns_data || !message.empty()) && attachment_.has_structured_replies)) {
     channel_.write_value(SimpleReply{.error = error, .cookie = request.cookie});
   } else if (error == kSuccess) {
     send_chunk_header(request, kChunkNone, 0);
   } else {
-    send_chunk_header(request, kChunkError, sizeof(ErrorChunk));
-    channel_.write_value(ErrorChunk{.error = error});
+    send_chunk_header(request, kChunkError, sizeof(ErrorChunk) + message.size());
+    channel_.write_value(ErrorChunk{.error = error, .message_length = static_cast<uint16_t>(message.size())});
+    if (!message.empty()) channel_.get_stream().write(Buffer::copy_from(to_bytes(message)));
   }
 }
 

@@ -31,8 +31,8 @@ class CommandExecutor {
   Task<bool> execute_part(SplitRequest& whole, uint64_t offset, uint64_t length, Buffer payload);
   // When a request or a part last failed.
   [[nodiscard]] TimePoint get_failure_time() const { return failure_time_; }
-  // Sends a reply without data.
-  void send_completion(const Request& request, ErrorCode error);
+  // Sends a reply without data. Only a structured reply has the `message`.
+  void send_completion(const Request& request, ErrorCode error, std::string_view message = {});
   // Calls Stream::send_probe() with the bytes that all replies start with. No reply may be partly written.
   bool send_probe();
 

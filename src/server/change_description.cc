@@ -7,6 +7,7 @@
 #include "membership/gateway_access.h"
 #include "pool/recovery.pb.h"
 #include "pool/snapshots/snapshots.pb.h"
+#include "pool/writers.pb.h"
 #include "rpc/endpoint.h"
 #include "server/rollback_detector.pb.h"
 #include "server/server.pb.h"
@@ -73,13 +74,23 @@ Description describe_request(const proto::DeletePoolRequest& request) {
   return fmt::format("pool delete force={}", request.is_forced());
 }
 
+std::string describe_volume_settings(const proto::VolumeSettings& settings) {
+  return describe_settings(settings) +
+         (settings.has_is_exclusive() ? fmt::format(" exclusive={}", settings.is_exclusive()) : "");
+}
+
+Description describe_request(const proto::ReleaseVolumeRequest& request) {
+  return fmt::format("volume release cancel={} volume={} gateway={}", request.is_cancelled(), request.name(),
+                     request.gateway_name());
+}
+
 Description describe_request(const proto::CreateVolumeRequest& request) {
   return fmt::format("volume create volume={} size_bytes={}{}", request.name(), request.size_bytes(),
-                     describe_settings(request.settings()));
+                     describe_volume_settings(request.settings()));
 }
 
 Description describe_request(const proto::SetVolumeRequest& request) {
-  return fmt::format("volume set volume={}{}", request.name(), describe_settings(request.settings()));
+  return fmt::format("volume set volume={}{}", request.name(), describe_volume_settings(request.settings()));
 }
 
 Description describe_request(const proto::ResizeVolumeRequest& request) {
@@ -142,7 +153,7 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
                       proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
                       proto::SetVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
                       proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::RecoverPoolRequest,
-                      proto::SetMaintenanceRequest>();
+                      proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -363,6 +363,23 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}:
+    parameters:
+      - {$ref: "#/components/parameters/pool"}
+      - {$ref: "#/components/parameters/volume"}
+      - {$ref: "#/components/parameters/gateway"}
+    put:
+      operationId: releaseVolume
+      summary: Take an exclusive volume from a gateway, and refuse its writes. Fails with 409 if another one holds it.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelVolumeRelease
+      summary: Let a released gateway claim the volume again.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}/snapshots:
     parameters: [{$ref: "#/components/parameters/pool"}]
     get:
@@ -617,6 +634,7 @@ components:
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
         labels: {$ref: "#/components/schemas/Labels"}
+        exclusive: {type: boolean, description: "Only one gateway at a time may write."}
     NewVolume:
       allOf: [{$ref: "#/components/schemas/VolumeChange"}, {required: [size_bytes]}]
     Volume:
@@ -631,6 +649,9 @@ components:
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
         labels: {$ref: "#/components/schemas/Labels"}
+        exclusive: {type: boolean, description: "Only if true, as are the next two fields."}
+        holder: {type: string, nullable: true, description: "The gateway that may write."}
+        released_gateways: {type: array, items: {type: string}, description: "These may not become the holder."}
         is_blocked: {type: boolean, description: "Only in a pool's status, and only if true: the volume has blocks in a shard that serves no writes, and perhaps no reads."}
     Snapshot:
       type: object

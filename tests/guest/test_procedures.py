@@ -4,6 +4,7 @@ import json
 import re
 import socket
 import subprocess
+import threading
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -31,6 +32,7 @@ class IdleGuest:
         )
         process = stack.enter_context(subprocess.Popen([*command.split(), *flags], pass_fds=[peer.fileno()]))
         stack.callback(process.kill)
+        self.kill_process = process.kill
         monitor.settimeout(60)
         self._monitor = stack.enter_context(monitor.makefile("rw"))
         self.run_command({"execute": "qmp_capabilities"})
@@ -68,11 +70,13 @@ def test_backup_has_the_contents_at_its_start(cluster: LocalCluster, tmp_path: P
     run_client("qemu-io", "-c", "read -P 1 60M 1M", backup_path)
 
 
-def test_live_migration_between_gateways(cluster: LocalCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_exclusive", [False, True])
+def test_live_migration_between_gateways(cluster: LocalCluster, tmp_path: Path, is_exclusive: bool) -> None:
     uri = cluster.create_volume("db", "64MiB")
+    cluster.cli.run("volume", "set", "db/disk", f"--exclusive={is_exclusive}")
     second_socket, migration_uri = cluster.directory / "second.sock", f"unix:{cluster.directory}/migration.sock"
     with ExitStack() as stack:
-        gateway = cluster.cli.start_process(tmp_path / "second.log", "gateway", "run", "--nbd-socket", second_socket)
+        gateway = cluster.cli.start_process(tmp_path / "second.log", "gateway", "run", "--name=second", "--nbd-socket", second_socket)
         stack.callback(stack.enter_context(gateway).kill)
         wait_until(second_socket.exists, "the second gateway")
         source = IdleGuest(stack, cluster.nbd_socket)
@@ -80,5 +84,8 @@ def test_live_migration_between_gateways(cluster: LocalCluster, tmp_path: Path) 
         source.write_pattern(1, 0)
         source.run_command({"execute": "migrate", "arguments": {"uri": migration_uri}})
         wait_until(lambda: destination.run_command({"execute": "query-status"})["running"], "the end of the migration")
+        if is_exclusive:
+            # As libvirt does, while the destination's first write waits.
+            threading.Timer(1, source.kill_process).start()
         destination.write_pattern(2, 1)
     run_client("qemu-io", "-f", "raw", "-c", "read -P 1 0 1M", "-c", "read -P 2 1M 1M", uri)

@@ -29,6 +29,7 @@ OUTAGE_S = 35
 def cluster(binary: Path, tmp_path: Path) -> Iterator[LocalCluster]:
     with run_local_cluster(binary, 4, 4, "--uncapped", "--capacity=512MiB") as cluster:
         import_file_system(tmp_path, cluster.create_volume("db", f"{VOLUME_MIB}MiB"))
+        cluster.cli.run("volume", "set", "db/disk", "--exclusive")
         cluster.cli.run("volume", "attach", "db/disk", "--vhost-user", cluster.directory / "disk.sock")
         yield cluster
 
@@ -90,8 +91,10 @@ def test_guest_survives_crashes_and_an_outage(cluster: LocalCluster, tmp_path: P
         check_history(cluster, tmp_path, guest)
 
 
+@pytest.mark.parametrize("is_exclusive", [False, True])
 @pytest.mark.parametrize("is_source_gateway_dead", [False, True])
-def test_live_migration(cluster: LocalCluster, tmp_path: Path, is_source_gateway_dead: bool) -> None:
+def test_live_migration(cluster: LocalCluster, tmp_path: Path, is_source_gateway_dead: bool, is_exclusive: bool) -> None:
+    cluster.cli.run("volume", "set", "db/disk", f"--exclusive={is_exclusive}")
     initramfs, second_socket = build_initramfs(tmp_path), cluster.directory / "second.sock"
     uri = f"unix:{cluster.directory}/migration.sock"
     with ExitStack() as stack:
@@ -99,6 +102,7 @@ def test_live_migration(cluster: LocalCluster, tmp_path: Path, is_source_gateway
             tmp_path / "second.log",
             "gateway",
             "run",
+            "--name=second",
             f"--vhost-user=db/disk={second_socket}",
             f"--state-dir={tmp_path}",
         )
@@ -112,8 +116,12 @@ def test_live_migration(cluster: LocalCluster, tmp_path: Path, is_source_gateway
         wait_for_progress(source)
         if is_source_gateway_dead:
             cluster.kill_processes("gateway")
+        if is_source_gateway_dead and is_exclusive:
+            holder = cluster.cli.run_json("volume", "show", "db/disk")["holder"]
+            cluster.cli.run("volume", "release", "db/disk", "--gateway", holder)
         source.run_monitor_command(f"migrate -d {uri}")
         wait_until(lambda: "status: completed" in source.run_monitor_command("info migrate"), "the migration")
         destination.wait_for_output("verified", 2)
+        assert cluster.cli.run_json("volume", "show", "db/disk").get("holder") == ("second" if is_exclusive else None)
         cluster.start_processes()
         check_history(cluster, tmp_path, source, destination)

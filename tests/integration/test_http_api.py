@@ -115,6 +115,20 @@ def check_snapshot_operations(api: ApiClient) -> None:
     assert api.send_request("GET", "pools/db")["snapshots"]["count"] == 2
 
 
+def check_exclusive_operations(api: ApiClient) -> None:
+    """Requires the volume db/disk."""
+    path = "pools/db/volumes/disk"
+    api.send_request("PUT", f"{path}/releases/host-7", expected_status=409)
+    api.send_request("PATCH", path, {"exclusive": 1}, expected_status=400)
+    api.send_request("PATCH", path, {"exclusive": True}, expected_status=204)
+    api.send_request("PUT", path, {"size_bytes": 2 * MIB, "exclusive": False}, expected_status=409)
+    api.send_request("PUT", f"{path}/releases/host-7", expected_status=204)
+    volume = api.send_request("GET", path)
+    assert (volume["exclusive"], volume["holder"], volume["released_gateways"]) == (True, None, ["host-7"])
+    api.send_request("DELETE", f"{path}/releases/host-7", expected_status=204)
+    assert api.send_request("GET", path)["released_gateways"] == []
+
+
 def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> None:
     assert api.send_request("PUT", "cluster") == {"outcome": "already_exists"}
     assert api.send_request("DELETE", "gateways/host-1/credential") == {"closed_link_count": 0, "silent_servers": []}
@@ -166,6 +180,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     [usage] = api.send_request("GET", "pools/db/usage")
     assert (usage["labels"], usage["used_bytes"], usage["read_count"]) == ({"b": "2"}, 0, 0)
     check_snapshot_operations(api)
+    check_exclusive_operations(api)
     api.send_request("DELETE", "pools/db/volumes/disk", expected_status=204)
     assert api.send_request("PATCH", "pools/db?dry_run=true", {"iops": 500, "labels": {"a": "1"}})["iops"] == 500
     api.send_request("PATCH", "pools/db?dry_run=true", {"copies": 5}, expected_status=409)

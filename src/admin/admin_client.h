@@ -50,8 +50,10 @@ struct VolumeInfo {
 VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
   const ExportName name{pool.name(), volume.name(),
                         make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
-  return {pool.name(),       volume.name(),          volume.size_bytes(), name.to_string(),
-          volume.max_iops(), volume.max_bandwidth(), volume.labels(), volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt};
+  return {pool.name(),         volume.name(),
+          volume.size_bytes(), name.to_string(),
+          volume.max_iops(),   volume.max_bandwidth(),
+          volume.labels(),     volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt};
 }
 
 struct VolumeUsage {

@@ -245,7 +245,9 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
   }
 
   Task<> evict_unused_sessions() {
-    const auto is_unused = [](const auto& entry) { return entry.second.use_count() <= 1 && !entry.second->get_claim().is_yielding(); };
+    const auto is_unused = [](const auto& entry) {
+      return entry.second.use_count() <= 1 && !entry.second->get_claim().is_yielding();
+    };
     while (true) {
       co_await sleep_for(gateway_.runtime, kEvictionInterval);
       std::erase_if(volumes_, is_unused);

@@ -67,7 +67,8 @@ struct AllocationExtent {
 // within the volume. Requests may run concurrently and may be cancelled; each 4 KiB block is updated atomically.
 //
 // Errors: kAborted if another gateway took over and the outcome of a write is unknown (close the connection without a
-// reply); kResourceExhausted if there is no space; kPermissionDenied if this host may not write; any other code is an I/O error.
+// reply); kResourceExhausted if there is no space; kPermissionDenied if this host may not write; any other code is an
+// I/O error.
 class Volume {
  public:
   virtual ~Volume() = default;
@@ -159,7 +160,8 @@ class VolumeCatalog {
   virtual Task<Result<std::shared_ptr<Snapshot>>> open_snapshot(ExportName /*name*/, std::string /*snapshot_name*/) {
     co_return absl::NotFoundError("this catalog has no snapshots");
   }
-  // Returns once the pools have recorded the usage of the volumes and the end of their claims, or after two seconds without progress on each.
+  // Returns once the pools have recorded the usage of the volumes and the end of their claims, or after two seconds
+  // without progress on each.
   virtual Task<> flush_usage() { co_return; }
   virtual Task<Result<std::vector<std::string>>> list_pools() = 0;
   // Returns the export names without "POOL/". With `pool_id`, fails with kNotFound if the name belongs to another pool.

@@ -167,7 +167,8 @@ bool CommandExecutor::finish_request(const Request& request, const Status& statu
 
 void CommandExecutor::send_completion(const Request& request, ErrorCode error, std::string_view message) {
   const bool returns_data = request.command == kCommandRead || request.command == kCommandBlockStatus;
-  if (!std::exchange(requires_chunk_, false) && !((returns_data || !message.empty()) && attachment_.has_structured_replies)) {
+  if (!std::exchange(requires_chunk_, false) &&
+      !((returns_data || !message.empty()) && attachment_.has_structured_replies)) {
     channel_.write_value(SimpleReply{.error = error, .cookie = request.cookie});
   } else if (error == kSuccess) {
     send_chunk_header(request, kChunkNone, 0);

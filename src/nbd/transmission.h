@@ -85,7 +85,7 @@ class Transmission final : private client::RequestOrigin {
   bool is_stop_requested_ = false;
   bool has_disconnect_request_ = false;
   bool has_later_connection_ = false;
-  bool is_writer_ = false;  // See Volume::add_writer().
+  bool is_writer_ = false;          // See Volume::add_writer().
   bool has_client_closed_ = false;  // When serve_requests() returned.
   TimePoint later_read_time_ = TimePoint::min();
   // Set from a late confirmation until no write is left. No read starts before then, or during a confirmation.

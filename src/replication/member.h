@@ -58,7 +58,7 @@ struct VolumeState {
   std::pair<uint64_t, uint64_t> requested_fence;
   std::pair<uint64_t, uint64_t> followed_fence;
   TurnQueue turns;
-  proto::WriterRecord writer;  // From the fences, and from the catalog at the last Member::refresh_writer().
+  proto::WriterRecord writer;          // From the fences, and from the catalog at the last Member::refresh_writer().
   VolumeAddresses recorded_addresses;  // The latest result of the LayoutRecorder.
   CommitState commit_state;
   uint64_t stored_exception_digest = 0;

@@ -20,8 +20,9 @@ bool is_one_of(uint32_t method_id) {
 }
 
 bool is_gateway_method(uint32_t method_id) {
-  const bool is_data_path = is_one_of<proto::FenceRequest, proto::TurnRequest, proto::SealRequest,
-                                      proto::ExchangeConfigRequest, proto::ReportTrafficRequest, proto::ChangeWriterRequest>(method_id);
+  const bool is_data_path =
+      is_one_of<proto::FenceRequest, proto::TurnRequest, proto::SealRequest, proto::ExchangeConfigRequest,
+                proto::ReportTrafficRequest, proto::ChangeWriterRequest>(method_id);
   const bool is_lookup = is_one_of<proto::GetPoolLayoutRequest, proto::FindPoolRequest, proto::ListDirectoryRequest,
                                    proto::FindLeaderRequest, proto::GetClusterRecordRequest, proto::GetRacksRequest,
                                    proto::ListRackRequest>(method_id);

@@ -76,7 +76,9 @@ def test_live_migration_between_gateways(cluster: LocalCluster, tmp_path: Path, 
     cluster.cli.run("volume", "set", "db/disk", f"--exclusive={is_exclusive}")
     second_socket, migration_uri = cluster.directory / "second.sock", f"unix:{cluster.directory}/migration.sock"
     with ExitStack() as stack:
-        gateway = cluster.cli.start_process(tmp_path / "second.log", "gateway", "run", "--name=second", "--nbd-socket", second_socket)
+        gateway = cluster.cli.start_process(
+            tmp_path / "second.log", "gateway", "run", "--name=second", "--nbd-socket", second_socket
+        )
         stack.callback(stack.enter_context(gateway).kill)
         wait_until(second_socket.exists, "the second gateway")
         source = IdleGuest(stack, cluster.nbd_socket)

@@ -93,7 +93,9 @@ def test_guest_survives_crashes_and_an_outage(cluster: LocalCluster, tmp_path: P
 
 @pytest.mark.parametrize("is_exclusive", [False, True])
 @pytest.mark.parametrize("is_source_gateway_dead", [False, True])
-def test_live_migration(cluster: LocalCluster, tmp_path: Path, is_source_gateway_dead: bool, is_exclusive: bool) -> None:
+def test_live_migration(
+    cluster: LocalCluster, tmp_path: Path, is_source_gateway_dead: bool, is_exclusive: bool
+) -> None:
     cluster.cli.run("volume", "set", "db/disk", f"--exclusive={is_exclusive}")
     initramfs, second_socket = build_initramfs(tmp_path), cluster.directory / "second.sock"
     uri = f"unix:{cluster.directory}/migration.sock"

@@ -51,7 +51,7 @@ def test_second_host_reads_and_cannot_write(fleet: Fleet) -> None:
         guest = FrontEnd(stack)
         guest.start_device(fleet.directory / "vhost.sock")
         assert guest.run_request(Request.WRITE, 0, (DATA_ADDRESS, BLOCK_BYTES)) == STATUS_IO_ERROR
-        assert guest.read_bytes(0, 1) == b"a"
+        assert guest.read_bytes(0, BLOCK_BYTES) == b"a" * BLOCK_BYTES
 
     fleet.cli.run("snapshot", "create", f"{VOLUME}@first")
     first = fleet.connect_volume(VOLUME)
@@ -72,6 +72,8 @@ def test_second_host_reads_and_cannot_write(fleet: Fleet) -> None:
 
 
 def test_release_from_paused_host(fleet: Fleet) -> None:
+    # Nothing is attached, so the manager's server takes this snapshot.
+    fleet.cli.run("snapshot", "create", f"{VOLUME}@empty")
     old = fleet.connect_volume(VOLUME, "second")
     old.pwrite(b"a" * BLOCK_BYTES, 0)
     fleet.pause_processes("second")
@@ -89,6 +91,7 @@ def test_release_from_paused_host(fleet: Fleet) -> None:
     new = fleet.connect_volume(VOLUME, "second")
     expect_refusal(new)
     assert new.pread(1, 0) == b"b"
+    assert fleet.connect_volume(f"{VOLUME}@empty").pread(1, 0) == b"\0"
     assert fleet.cli.run_json("volume", "show", VOLUME)["released_gateways"] == ["second"]
     fleet.cli.run("volume", "release", VOLUME, "--gateway=second", "--cancel")
     new.pwrite(b"c" * BLOCK_BYTES, 0)

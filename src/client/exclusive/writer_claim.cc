@@ -50,7 +50,8 @@ Task<Status> WriterClaim::acquire_volume(TimePoint deadline) {
     if (absl::IsPermissionDenied(status) || absl::IsNotFound(status)) co_return status;
     if (absl::IsAlreadyExists(status)) {
       refusal_time_ = refusal_time_.value_or(runtime_.get_time());
-      if (runtime_.get_time() >= *refusal_time_ + kHandoverTimeout) co_return absl::PermissionDeniedError(status.message());
+      if (runtime_.get_time() >= *refusal_time_ + kHandoverTimeout)
+        co_return absl::PermissionDeniedError(status.message());
     }
     co_await sleep_for(runtime_, interval);
   }

@@ -22,8 +22,8 @@ class WriterClaim {
   [[nodiscard]] bool may_write() const {
     return !record_.has_holder() || (!may_have_yielded_ && replication::admits_writer(record_, gateway_name_));
   }
-  // Returns once may_write(). Fails with kPermissionDenied if the manager refuses or the present writers have lost the volume, with kNotFound if the volume is
-  // deleted, and with kDeadlineExceeded.
+  // Returns once may_write(). Fails with kPermissionDenied if the manager refuses or the present writers have lost the
+  // volume, with kNotFound if the volume is deleted, and with kDeadlineExceeded.
   Task<Status> acquire_volume(TimePoint deadline);
 
   // Call when a write that was sent to an exclusive volume succeeds.

@@ -27,7 +27,8 @@ constexpr Duration kActiveTime = 10s;
 
 }  // namespace
 
-EpochController::EpochController(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim, SettledReader read_settled)
+EpochController::EpochController(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim,
+                                 SettledReader read_settled)
     : state_{locator, volume_id, claim},
       read_settled_(std::move(read_settled)),
       epoch_opened_(state_.gateway.runtime),

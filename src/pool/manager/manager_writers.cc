@@ -43,7 +43,8 @@ ResponseTask<proto::ChangeWriterRequest> Manager::handle_request(proto::ChangeWr
     }));
     if (!unconfirmed) break;
     FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
-    if (unconfirmed->exclusive().needs_fence()) FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(context_, *unconfirmed));
+    if (unconfirmed->exclusive().needs_fence())
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(context_, *unconfirmed));
     confirmed_revision = unconfirmed->exclusive().revision();
   }
   const proto::VolumeLayout* volume = state.find_volume(volume_id);
@@ -54,8 +55,8 @@ ResponseTask<proto::ChangeWriterRequest> Manager::handle_request(proto::ChangeWr
 }
 
 ResponseTask<proto::ReleaseVolumeRequest> Manager::handle_request(proto::ReleaseVolumeRequest request) {
-  const Confirmation confirmation = co_await change_catalog([&] { return make_command(context_.state, request); },
-                                                            RackRequirement::kReachableCopies);
+  const Confirmation confirmation =
+      co_await change_catalog([&] { return make_command(context_.state, request); }, RackRequirement::kReachableCopies);
   const proto::VolumeLayout* volume = find_requested_volume(context_.state, request);
   if (confirmation.ok() && volume != nullptr && volume->exclusive().needs_fence() && !request.is_cancelled())
     FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(context_, *volume));

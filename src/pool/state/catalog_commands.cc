@@ -166,7 +166,8 @@ void merge_limits(auto& limits, const auto& change) {
   if (change.has_max_bandwidth()) limits.set_max_bandwidth(change.max_bandwidth());
 }
 
-Status apply_settings(const ReplicatedState& state, proto::VolumeLayout& volume, const proto::VolumeSettings& settings) {
+Status apply_settings(const ReplicatedState& state, proto::VolumeLayout& volume,
+                      const proto::VolumeSettings& settings) {
   if (settings.has_is_exclusive()) set_exclusive(state, volume, settings.is_exclusive());
   merge_limits(volume, settings);
   FEDPOOL_RETURN_IF_ERROR(merge_labels(*volume.mutable_labels(), settings.labels()));
@@ -377,7 +378,8 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   FEDPOOL_RETURN_IF_ERROR(apply_settings(state, volume, request.settings()));
   proto::PoolCommand command = make_header_command(
       state, "volume_changed",
-      fmt::format("volume {} {}has {}", request.name(), volume.has_exclusive() ? "is exclusive, and " : "", format_limits(volume.max_iops(), volume.max_bandwidth())));
+      fmt::format("volume {} {}has {}", request.name(), volume.has_exclusive() ? "is exclusive, and " : "",
+                  format_limits(volume.max_iops(), volume.max_bandwidth())));
   *command.add_volumes() = std::move(volume);
   record_request(command, request.request_id());
   return command;

@@ -101,13 +101,14 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
         fmt::format("volume {} is held by gateway {}, not by {}", volume_name, exclusive.holder(), gateway_name));
   }
   if (released.size() >= kMaxReleasedGatewayCount) {
-    return absl::ResourceExhaustedError(fmt::format(
-        "volume {} has the maximum of {} released gateways; --cancel one", volume_name, kMaxReleasedGatewayCount));
+    return absl::ResourceExhaustedError(fmt::format("volume {} has the maximum of {} released gateways; --cancel one",
+                                                    volume_name, kMaxReleasedGatewayCount));
   }
   exclusive.add_released_gateways(gateway_name);
   exclusive.clear_holder();
   exclusive.set_needs_fence(true);
-  add_event(command, "volume_released", fmt::format("released volume {} from gateway {}", volume->name(), gateway_name));
+  add_event(command, "volume_released",
+            fmt::format("released volume {} from gateway {}", volume->name(), gateway_name));
   return command;
 }
 

@@ -20,7 +20,8 @@ ExclusiveWorkload::ExclusiveWorkload(RunContext& context) : context_(context) {
   settings.set_is_exclusive(true);
   SimulatedCluster& cluster = context.cluster;
   const Status status =
-      cluster.run_task(cluster.get_admin().create_volume(pool_name_, kVolumeName, kSecondVolumeBytes, nullptr, settings))
+      cluster
+          .run_task(cluster.get_admin().create_volume(pool_name_, kVolumeName, kSecondVolumeBytes, nullptr, settings))
           .status();
   FEDPOOL_CHECK(status.ok(), "liveness: failed creation of a volume in a healthy pool: {}", status.ToString());
   operator_.spawn(run_operator());
@@ -90,7 +91,8 @@ Task<> ExclusiveWorkload::run_operator() {
     co_await sleep_for(context_.simulation, draw_log_uniform(random_, 100ms, 10s));
     const Result<admin::VolumeInfo> volume = co_await admin.get_volume(pool_name_, kVolumeName);
     if (!volume.ok()) continue;
-    for (const std::string& name : volume->exclusive->released_gateways()) (co_await cancel_release(name)).IgnoreError();
+    for (const std::string& name : volume->exclusive->released_gateways())
+      (co_await cancel_release(name)).IgnoreError();
   }
 }
 

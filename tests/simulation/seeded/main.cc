@@ -126,7 +126,7 @@ int main(int argument_count, char** arguments) {
                                                                {"full_disks", kFullDisks},
                                                                {"log_devices", kLogDevices},
                                                                {"snapshots", kSnapshots},
-{"exclusive", kExclusive},
+                                                               {"exclusive", kExclusive},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};

@@ -45,8 +45,8 @@ class ExclusiveVolume : public testing::Test {
     const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
     const uint32_t shard_index = client::VolumeMap::create(layout.volumes(0))->map_stripe({0, 1}).shard_index;
     SimulatedServer& replica = cluster_.get_server(layout.shards(shard_index).replicas(0).server().name());
-    EXPECT_OK(cluster_.run_task(cluster_.get_admin().set_maintenance(
-        {.names = {replica.get_name()}}, 10min, /*is_forced=*/true)));
+    EXPECT_OK(cluster_.run_task(
+        cluster_.get_admin().set_maintenance({.names = {replica.get_name()}}, 10min, /*is_forced=*/true)));
     cluster_.advance_time(2s);
     EXPECT_OK(write_byte(0, 1));
     cluster_.get_network().isolate({&replica.get_process(), &get_gateway(0).get_process()});

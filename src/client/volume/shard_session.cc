@@ -261,9 +261,12 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     sent.has_conflict = false;
     attempt->mark_tenant_write();
     const bool is_exclusive = epochs_.get_claim() != nullptr && epochs_.get_claim()->get_record().has_holder();
-    History* const history = epochs_.find_active_history();
-    auto queued_write = history != nullptr ? std::make_unique<History::QueuedWrite>(*history, sent.blocks) : nullptr;
-    if (queued_write) attempt->request_prior_extents();
+    History* const history = epochs_.find_history();
+    std::unique_ptr<History::QueuedWrite> queued_write;
+    if (history != nullptr && history->must_queue(sent.blocks)) {
+      queued_write = std::make_unique<History::QueuedWrite>(*history, sent.blocks);
+      attempt->request_prior_extents();
+    }
     if (!sent.is_linked()) epochs_.get_settlement().track_write(sent);
     const TimePoint send_time = gateway.runtime.get_time();
     const ScopedIncrement sent_write = count_sent_write();
@@ -364,7 +367,7 @@ Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
 bool ShardSession::lacks_claim() const { return epochs_.get_claim() != nullptr && !epochs_.get_claim()->may_write(); }
 
 bool ShardSession::lacks_snapshot_space() const {
-  const History* history = epochs_.find_active_history();
+  const History* history = epochs_.find_history();
   return history != nullptr && history->lacks_space();
 }
 

@@ -212,6 +212,17 @@ TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
   EXPECT_EQ(measure_saturated_writes(90, /*is_oversold=*/true), measure_saturated_writes(90, false));
 }
 
+TEST(StoreCostTest, OversoldDeviceWritesNothingBackWhileStraysCostLess) {
+  const auto count_write_backs = [](bool is_oversold) {
+    CostHarness harness(65, History::kFresh, {.is_oversold = [=] { return is_oversold; }});
+    uint64_t& write_back_count = test_hooks::get_coverage_counts().at("store.write_back") = 0;
+    harness.measure_writes(2, 6000, kBatchWrites);
+    return write_back_count;
+  };
+  EXPECT_EQ(count_write_backs(/*is_oversold=*/true), 0);
+  EXPECT_GT(count_write_backs(/*is_oversold=*/false), 3000);
+}
+
 TEST(StoreCostTest, SingleFirstWritesStayWithinTheBoundOfOverwrites) {
   StoreHarness harness;
   ASSERT_OK(harness.open());
@@ -223,6 +234,29 @@ TEST(StoreCostTest, SingleFirstWritesStayWithinTheBoundOfOverwrites) {
   harness.simulation.advance_time(5s);
   EXPECT_LE(harness.device.get_counters().write_units / order.size(),
             bound_write_units(kBlockBytes) + kUnbatchedWriteUnits);
+}
+
+TEST(StoreCostTest, DeferrablePiecesOfACopyShareTheirTails) {
+  constexpr uint64_t kPieceBlocks = kIoUnitBytes / kBlockBytes;
+  constexpr size_t kPieceCount = 2000;
+  StoreHarness harness;
+  ASSERT_OK(harness.open({.profile = {600, 40 * kMiB, 3500us}}));
+  harness.device.get_counters() = {};
+  size_t early_release_count = 0;
+  for (uint64_t index = 0; index < kPieceCount; ++index) {
+    harness.tasks.spawn([&, index]() -> Task<> {
+      BlockWrite piece = make_write({index * kPieceBlocks, (index + 1) * kPieceBlocks}, {1, 1});
+      piece.is_deferrable = true;
+      piece.handle_durable = [&] { ++early_release_count; };
+      EXPECT_OK(co_await harness.store->write_blocks(std::move(piece)));
+    });
+    harness.simulation.advance_time(1600us);
+  }
+  ASSERT_TRUE(harness.simulation.wait_until([&] { return harness.tasks.is_empty(); }, 11ms));
+  EXPECT_LE(harness.device.get_counters().write_units / kPieceCount, 1.2);
+  EXPECT_GT(early_release_count, kPieceCount * 3 / 4);
+  ASSERT_OK(harness.restart());
+  EXPECT_EQ(harness.list_extents(), (ExtentList{{{0, kPieceCount * kPieceBlocks}, {1, 1}}}));
 }
 
 TEST(StoreCostTest, RetainedBlocksStayWhereTheyAreAndAddLittleCost) {

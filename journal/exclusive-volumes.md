@@ -47,6 +47,8 @@ NBD has no read-only attachment, so the first write claims, and readers never do
 - Counting every NBD connection would let a backup reader end the claim while a guest reconnects after a gateway restart.
   So only a connection that has written counts. In exchange, the claim of a guest that exits without a write since that
   restart stays, until another writer on that host finishes or the operator releases it.
+- The first version took any closed socket for the end of a writer. A review found that a TCP keepalive timeout then ends a
+  claim, so over TCP only `NBD_CMD_DISC` does.
 - A yield first asks the manager for the record. Otherwise a yield that was sent during an election might be committed at any
   later time, and the next client on that host could not write without a manager.
 

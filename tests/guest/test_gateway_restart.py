@@ -74,12 +74,13 @@ def wait_for_commits(console_log: Path) -> None:
     wait_until(lambda: console_log.read_text().count("committed_count") > line_count + 2, "further commits")
 
 
-def test_libvirt_guest_survives_gateway_restarts_and_sees_a_grown_volume(binary: Path, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_exclusive", [False, True])
+def test_libvirt_guest_survives_gateway_restarts_and_sees_a_grown_volume(binary: Path, tmp_path: Path, is_exclusive: bool) -> None:
     console_log = tmp_path / "console.log"
 
     with run_local_cluster(binary, 4, 4, "--uncapped", "--capacity=512MiB") as cluster:
         import_file_system(tmp_path, cluster.create_volume("db", f"{VOLUME_MIB}MiB"))
-        cluster.cli.run("volume", "set", "db/disk", "--exclusive")
+        cluster.cli.run("volume", "set", "db/disk", f"--exclusive={is_exclusive}")
         (disk_xml,) = re.findall(r"<commandline.*</commandline>", MANUAL, re.DOTALL)
         disk_xml = disk_xml.replace(DOCUMENTED_EXPORT, cluster.cli.run_json("volume", "show", "db/disk")["export"])
         with run_domain(tmp_path, disk_xml.replace("/run/fedpool/nbd.sock", str(cluster.nbd_socket))) as virsh:

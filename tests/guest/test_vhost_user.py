@@ -29,7 +29,6 @@ OUTAGE_S = 35
 def cluster(binary: Path, tmp_path: Path) -> Iterator[LocalCluster]:
     with run_local_cluster(binary, 4, 4, "--uncapped", "--capacity=512MiB") as cluster:
         import_file_system(tmp_path, cluster.create_volume("db", f"{VOLUME_MIB}MiB"))
-        cluster.cli.run("volume", "set", "db/disk", "--exclusive")
         cluster.cli.run("volume", "attach", "db/disk", "--vhost-user", cluster.directory / "disk.sock")
         yield cluster
 
@@ -76,7 +75,9 @@ def test_libvirt_guest_survives_gateway_restarts_and_sees_a_grown_volume(cluster
     assert not re.findall(r".*(?:I/O error|EXT4-fs error).*", console_log.read_text())
 
 
-def test_guest_survives_crashes_and_an_outage(cluster: LocalCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_exclusive", [False, True])
+def test_guest_survives_crashes_and_an_outage(cluster: LocalCluster, tmp_path: Path, is_exclusive: bool) -> None:
+    cluster.cli.run("volume", "set", "db/disk", f"--exclusive={is_exclusive}")
     options = make_qemu_options(cluster.directory / "disk.sock")
     with start_guest(build_initramfs(tmp_path), tmp_path / "console.log", *options) as guest:
         for _ in range(6):

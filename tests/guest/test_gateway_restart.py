@@ -75,7 +75,9 @@ def wait_for_commits(console_log: Path) -> None:
 
 
 @pytest.mark.parametrize("is_exclusive", [False, True])
-def test_libvirt_guest_survives_gateway_restarts_and_sees_a_grown_volume(binary: Path, tmp_path: Path, is_exclusive: bool) -> None:
+def test_libvirt_guest_survives_gateway_restarts_and_sees_a_grown_volume(
+    binary: Path, tmp_path: Path, is_exclusive: bool
+) -> None:
     console_log = tmp_path / "console.log"
 
     with run_local_cluster(binary, 4, 4, "--uncapped", "--capacity=512MiB") as cluster:

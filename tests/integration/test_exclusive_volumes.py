@@ -1,12 +1,14 @@
 """Exclusive volumes with real clients on two gateways."""
 
 import errno
+import signal
 import subprocess
 from contextlib import ExitStack
 
 import nbd
 import pytest
 
+from harness.endpoints import add_tls_gateway, issue_tls_credential
 from harness.fleet import Fleet
 from harness.logs import wait_for_log_text
 from harness.nbd_clients import run_client
@@ -97,3 +99,14 @@ def test_release_from_paused_host(fleet: Fleet) -> None:
     new.pwrite(b"c" * BLOCK_BYTES, 0)
     kinds = {event["kind"] for event in fleet.cli.run_json("pool", "events", "db")}
     assert kinds >= {"volume_claimed", "volume_yielded", "volume_released", "volume_release_cancelled"}
+
+
+def test_tcp_connection_ends_a_claim_only_with_a_disconnect_request(fleet: Fleet) -> None:
+    issue_tls_credential(fleet, "db")
+    command = [*add_tls_gateway(fleet, "tls").make_qemu_io_command(VOLUME), "-c", "write 0 4k"]
+    assert subprocess.run([*command, "-c", "sigraise 9"], check=False).returncode == -signal.SIGKILL
+    holder = get_holder(fleet)
+    expect_refusal(fleet.connect_volume(VOLUME, "second"))
+    assert get_holder(fleet) == holder
+    run_client(*command)
+    wait_until(lambda: get_holder(fleet) is None, "the end of the claim")

@@ -66,3 +66,8 @@ The machines were busy, and mostly with packets that carry no tenant data. Frame
 
 So there are two jobs: fewer packets for a healthy request, and no additional work as the reaction to a late answer. The second makes the overload permanent: by calculation, the full run's
 steady load needs 17,000 packets a second. The trigger was probably the burst of reconnections and fences when all loads started.
+
+## The second full run
+
+Question: do [fewer packets](sparse-traffic.md) and [no amplification](congestion-collapse.md) end the collapse at full size? A rehearsal cannot tell, because the old code
+also carried its baseline on 15 machines. The cold start and the read-back at full size are still unmeasured, too.

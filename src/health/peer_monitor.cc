@@ -30,6 +30,7 @@ constexpr Duration kHeartbeatTimeout = 30s;
 // A late answer explains a silence of this multiple of its round trip, which covers the handshake of a new link.
 constexpr int kExplainedRoundTripCount = 5;
 constexpr Duration kMaxExplainedSilence = 1min;
+constexpr Duration kMinLateRoundTrip = 100ms;
 constexpr size_t kMaxReportedSilenceCount = 8;
 // A silence that another server noticed longer before this one has a different cause, such as a partition.
 constexpr Duration kMaxDetectionSkew = 3s;
@@ -288,6 +289,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     *request.mutable_sender() = get_local_heartbeat();
     request.set_sender_address(local_.state.server.address());
     if (address == peer.state.server.address()) {
+      if (!peer.is_answer_due && peer.state.is_responsive) peer.state.was_only_late = true;
       peer.is_call_pending = peer.is_answer_due = true;
       peer.call_tick = tick_count_;
     }
@@ -303,9 +305,11 @@ class HeartbeatMonitor final : public PeerMonitor {
     }
     peer.is_call_pending = false;
     peer.is_reachable = is_answered;
+    if (!is_answered) peer.state.was_only_late = false;
     if (!response.ok()) co_return;
     peer.round_trip = runtime_.get_time() - start_time;
     endpoint_.get_round_trip().add_sample(address, peer.round_trip);
+    update_field(peer, peer.state.is_late, peer.round_trip >= kMinLateRoundTrip);
     if (is_successor) record_successor(peer, address, response->state());
     if (!is_answered) co_return;
     update_field(peer, peer.state.is_replaced, false);
@@ -327,6 +331,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.state.unobserved_time = {};
     peer.is_silent = peer.is_answer_due = false;
     peer.is_disk_stalled = heartbeat.is_disk_stalled();
+    if (peer.is_disk_stalled) peer.state.was_only_late = false;
     peer.state.server.set_host_id(heartbeat.host_id());  // These change only with the incarnation.
     peer.state.server.set_host_record_id(heartbeat.host_record_id());
     peer.state.server.set_reboot_time_s(heartbeat.reboot_time_s());

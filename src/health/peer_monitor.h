@@ -20,6 +20,10 @@ struct PeerState {
   TimePoint silent_since;  // Valid while is_responsive is false.
   // The part of the silence that a stall of this process or an overload explains. Its growth does not call listeners.
   Duration unobserved_time{};
+  // The latest heartbeat or its answer has waited in a queue. Optional calls to the peer should be deferred.
+  bool is_late = false;
+  // In the latest silence, no heartbeat has failed and the disk has not stalled, so the peer has missed no message.
+  bool was_only_late = false;
   bool is_replaced = false;   // Another identity with the same name answers at its address or in its rack.
   bool is_disk_lost = false;  // That identity satisfies has_replaced_disk(). Implies is_replaced.
   bool is_removed = false;    // See Membership::is_removed().

@@ -70,6 +70,10 @@ Task<bool> has_extent(Member& member, VolumeId volume_id, Extent expected) {
   co_return block_count == expected.blocks.size();
 }
 
+Duration extend_timeout(rpc::Endpoint& endpoint, Duration timeout) {
+  return endpoint.get_round_trip().extend_delay(timeout, rpc::kTimeoutRoundTripCount);
+}
+
 }  // namespace
 
 uint64_t get_sync_end_block(Member& member, VolumeId volume_id) {
@@ -208,7 +212,7 @@ Task<Result<proto::StartSyncRequest::Response>> PeerMembers::start_sync(size_t m
   attach_resumptions(request, resumptions);
   request.set_grant_id(quorum_->get_members()[member_index]->grant_id());
   *request.mutable_config() = quorum_->get_config();
-  return endpoint_.call(get_address(member_index), request, kListTimeout);
+  return endpoint_.call(get_address(member_index), request, extend_timeout(endpoint_, kListTimeout));
 }
 
 Task<Result<ExtentListing>> PeerMembers::list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks,
@@ -217,7 +221,8 @@ Task<Result<ExtentListing>> PeerMembers::list_extents(size_t member_index, Volum
   *request.mutable_range() = make_range(member_index, volume_id, blocks);
   request.set_digest(digest);
   if (commit_state.has_aborted_writes()) *request.mutable_commit_state() = commit_state.to_message();
-  const auto response = co_await endpoint_.call(get_address(member_index), request, kListTimeout);
+  const auto response =
+      co_await endpoint_.call(get_address(member_index), request, extend_timeout(endpoint_, kListTimeout));
   if (!response.ok()) co_return response.status();
   std::optional<ExtentList> extents = decode_extents(to_bytes(response->extents()));
   if (!extents || (response->has_too_many_extents() && blocks.size() <= kMaxListedExtents)) {
@@ -233,7 +238,7 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> PeerMembers::confirm_extent
   proto::ConfirmExtentsRequest request;
   *request.mutable_range() = make_range(member_index, volume_id, kAllBlocks);
   request.set_extents(encode_extents(extents));
-  return endpoint_.call(get_address(member_index), request, kListTimeout);
+  return endpoint_.call(get_address(member_index), request, extend_timeout(endpoint_, kListTimeout));
 }
 
 Task<Result<store::BlockData>> PeerMembers::fetch_blocks(Member& receiver, size_t member_index, VolumeId volume_id,
@@ -247,7 +252,8 @@ Task<Result<store::BlockData>> PeerMembers::fetch_blocks(Member& receiver, size_
     co_await host_link->incoming.wait_for_turn(get_link_deadline(receiver, rpc::LinkShaper::kBackground));
     host_link->incoming.record_frame(blocks.size() * kBlockBytes);
   }
-  const auto response = co_await endpoint_.call_for_data(get_address(member_index), request, kFetchTimeout);
+  const auto response =
+      co_await endpoint_.call_for_data(get_address(member_index), request, extend_timeout(endpoint_, kFetchTimeout));
   if (!response.ok()) co_return response.status();
   const std::optional<ExtentList> extents = decode_extents(to_bytes(response->message.extents()));
   store::BlockData data{extents.value_or(ExtentList()), response->attached_data,

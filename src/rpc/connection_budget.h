@@ -19,8 +19,8 @@ class ConnectionBudget {
   std::optional<TimePoint> reserve_connection(const RoundTripEstimator& round_trip, TimePoint now, TimePoint deadline) {
     constexpr int kBurstCount = 64;
     const TimePoint start_time = std::max(next_time_, now - kBurstCount * 1ms);
-    const double load = to_seconds(round_trip.get_median()) / to_seconds(4ms);
-    const TimePoint end_time = start_time + from_seconds(to_seconds(1ms) * (1 + load * load));
+    constexpr Duration kMaxInterval = 4s;
+    const TimePoint end_time = start_time + 1ms + from_seconds(to_seconds(kMaxInterval) * round_trip.get_saturation());
     if (end_time >= deadline) return std::nullopt;
     next_time_ = end_time;
     return std::max(now, end_time);

@@ -21,6 +21,10 @@ Status make_message_size_error(size_t byte_count) {
       fmt::format("a message of {} bytes exceeds the limit of {} bytes", byte_count, kMaxFramePayloadBytes));
 }
 
+Status make_timeout_error(const Address& address, Duration timeout) {
+  return absl::DeadlineExceededError(fmt::format("{}: no response within {} ms", address, timeout / 1ms));
+}
+
 }  // namespace
 
 PeerLink::PeerLink(Scheduler& scheduler, Owner& owner, RoundTripEstimator& round_trip, HostLink* host_link,
@@ -123,19 +127,26 @@ void PeerLink::write_frame(FrameType type, ByteSpan header, ByteSpan payload_pre
     queued_output_.push_copy(payload_prefix);
     queued_output_.push(std::move(payload_suffix));
   }
-  is_answer_expected_ = true;
+  if (!std::exchange(is_answer_expected_, true)) answer_wait_start_time_ = scheduler_.get_time();
   if (std::exchange(is_idle_, false)) schedule_liveness_check();
 }
 
 Task<Result<Buffer>> PeerLink::call(uint32_t method_id, std::string body, Duration timeout) {
   if (body.size() > kMaxFramePayloadBytes) co_return make_message_size_error(body.size());
+  const TimePoint deadline = scheduler_.get_time() + timeout;
+  if (stream_ && is_answer_expected_ && scheduler_.get_time() >= answer_wait_start_time_ + kPingInterval)
+    maybe_send_ping();
+  // A request behind an overdue ping would only lengthen that queue, and repeated calls would do so without a bound.
+  while (is_ping_overdue() && !is_closed()) {
+    if (!co_await pong_received_.wait_until(deadline)) co_return make_timeout_error(peer_address_, timeout);
+  }
   const CallHeader header{.call_id = ++last_call_id_, .method_id = method_id};
   write_frame(FrameType::kRequest, get_object_bytes(header), to_bytes(body));
 
   PendingCall call{Condition(scheduler_)};
   pending_calls_.emplace(header.call_id, &call);
   const absl::Cleanup unregister_call = [&] { pending_calls_.erase(header.call_id); };
-  if (!is_closed()) co_await call.completed.wait_for(timeout);
+  if (!is_closed()) co_await call.completed.wait_until(deadline);
   // An occasional call should not cost a second wake-up, only to find the link idle.
   if (call.response && !is_closed() && !is_answer_expected_ && pending_calls_.size() == 1) {
     is_idle_ = true;
@@ -143,7 +154,7 @@ Task<Result<Buffer>> PeerLink::call(uint32_t method_id, std::string body, Durati
   }
   if (call.response) co_return *std::move(call.response);
   if (is_closed()) co_return close_error_;
-  co_return absl::DeadlineExceededError(fmt::format("{}: no response within {} ms", peer_address_, timeout / 1ms));
+  co_return make_timeout_error(peer_address_, timeout);
 }
 
 void PeerLink::send_notification(uint32_t method_id, ByteSpan body) {
@@ -225,9 +236,11 @@ void PeerLink::maybe_send_ping() {
   write_frame(FrameType::kPing);
 }
 
+bool PeerLink::is_ping_overdue() const { return ping_time_ && scheduler_.get_time() >= *ping_time_ + kPingInterval; }
+
 void PeerLink::handle_pong() {
   if (!ping_time_) return;
-  if (last_input_time_ < late_answer_time_) record_answer_delay(last_input_time_ - *ping_time_);
+  record_answer_delay(last_input_time_ - *ping_time_);
   round_trips_.add_sample(last_input_time_ - *std::exchange(ping_time_, std::nullopt), last_input_time_);
   pong_received_.notify_all();
 }
@@ -274,6 +287,7 @@ void PeerLink::close(absl::StatusCode code, std::string_view reason) {
   if (is_closed()) return;
   close_error_ = Status(code, fmt::format("{}: {}", peer_address_, reason));
   close_timer_.post();
+  pong_received_.notify_all();
   for (const auto& [call_id, call] : pending_calls_) call->completed.notify_all();
 }
 

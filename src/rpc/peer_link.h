@@ -93,6 +93,7 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
   void dispatch_frame(const LinkPtr& self, Frame frame);
   void complete_call(Frame frame);
   void maybe_send_ping();
+  [[nodiscard]] bool is_ping_overdue() const;
   void handle_pong();
   void report_progress();
   void record_answer_delay(Duration delay);
@@ -129,8 +130,9 @@ class PeerLink final : public Link, public std::enable_shared_from_this<PeerLink
 
   TimePoint last_input_time_ = TimePoint::min();
   TimePoint next_progress_report_time_ = TimePoint::min();
-  bool is_answer_expected_ = false;  // A frame was sent after the last input.
-  bool is_idle_ = false;             // liveness_timer_ measures kIdleTimeout.
+  bool is_answer_expected_ = false;   // A frame was sent after the last input.
+  TimePoint answer_wait_start_time_;  // When the first of those was sent.
+  bool is_idle_ = false;              // liveness_timer_ measures kIdleTimeout.
   int silent_check_count_ = 0;
   Duration expected_delay_{};
   TimePoint late_answer_time_ = TimePoint::min();  // Until then, a silence is explained by the latest late answer.

@@ -40,7 +40,7 @@ Task<> wait_for_slow_members(Ownership& ownership, replication::MemberCalls& cal
     if (is_done() || calls.get_pending().none() || ownership.get_route().has_timed_out(start_time + kProgressTimeout)) {
       co_return;
     }
-    if (locator.is_stalled(runtime.get_time() - start_time)) locator.search_config();
+    locator.maybe_search_config(get_missing() & ~calls.get_pending(), runtime.get_time() - start_time);
     calls.start_calls(get_missing());
   }
 }

@@ -168,7 +168,9 @@ class Ownership : private RouteListener {
   void send_watermark(Duration max_delay = 0s);
   // Whether a read may return `version`, which is of this epoch or settled.
   [[nodiscard]] bool is_readable(Version version) const;
-  Condition& get_readable_condition() { return became_readable_; }
+  // Waits until any write becomes readable, or the epoch ends.
+  Task<> wait_for_readable_write();
+  [[nodiscard]] bool has_waiting_reads() const { return waiting_read_count_ > 0; }
 
  private:
   friend EpochWaiter;
@@ -214,6 +216,7 @@ class Ownership : private RouteListener {
   IntrusiveList<UncommittedWrite> uncommitted_writes_;
   IntrusiveList<EpochWaiter> waiters_;
   Wakeup became_readable_{*this};
+  size_t waiting_read_count_ = 0;
   Wakeup watermark_advanced_{*this};
   Wakeup uninformed_member_replied_{*this};
 };

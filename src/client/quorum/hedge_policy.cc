@@ -135,7 +135,8 @@ MemberSet HedgeTimer::advance(MemberSet pending) {
   // Above its rate, a ping may wait behind the pool's own data.
   const MemberSet silent =
       options_.is_above_rate || options_.is_above_budget ? MemberSet() : find_silent_links(pending);
-  for (const size_t index : MemberIndices(pending)) route_.get_channel(index).maybe_ping();
+  const bool is_late = elapsed_time >= rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median();
+  for (const size_t index : MemberIndices(is_late ? pending : MemberSet())) route_.get_channel(index).maybe_ping();
   const bool may_hedge = !options_.is_above_budget && silent.count() <= kMaxSilentLinks &&
                          route_.get_link_backlog() <= policy_.get_min_hedge_delay();
   MemberSet newly_silent = silent & ~silent_members_;
@@ -144,8 +145,7 @@ MemberSet HedgeTimer::advance(MemberSet pending) {
   late_members_ =
       (late_members_ & pending) | silent_members_ | policy_.find_late_members(route_, route_.get_all(), options_);
 
-  if ((pending & ~late_members_).any() &&
-      elapsed_time >= route_.get_round_trip().extend_delay(delay_, rpc::kHedgeRoundTripCount) &&
+  if ((pending & ~late_members_).any() && is_late && elapsed_time >= delay_ &&
       (elapsed_time >= kUnconditionalHedgeTime || (may_hedge && policy_.try_spend_hedge(HedgeCause::kSlowMember)))) {
     late_members_ |= pending;
   }

@@ -55,6 +55,9 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
   }
   payload_bytes_ = std::ssize(data);
   channel.add_awaited_bytes(payload_bytes_);
+  const uint64_t byte_count =
+      header_.type == replication::FrameType::kRead ? header_.blocks.size() * kBlockBytes : data.size();
+  channel.record_sent_units(1 + byte_count / kIoUnitBytes);
   send_times_[member_index] = ownership_.get_runtime().get_time();
   send_frame(link, member_index, checksums, data);
 }

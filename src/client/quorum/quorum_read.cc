@@ -325,7 +325,7 @@ void QuorumRead::retry_members() {
   if (timer_.get_elapsed_time() < kStallTime || (failed | timer_.get_late_members()).none()) {
     if (get_pending().any()) return;
   } else if (ownership_.get_state().locator.is_stalled(timer_.get_elapsed_time())) {
-    ownership_.get_state().locator.search_config();
+    ownership_.get_state().locator.maybe_search_config(failed, timer_.get_elapsed_time());
   }
   // Starts over without the reports of failed members: a version that only they hold has no majority.
   MemberSet stale = failed | ~current_ | route_.find_unreachable(kStallTime);

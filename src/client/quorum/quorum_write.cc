@@ -10,6 +10,8 @@ namespace {
 
 // The longest time for which a write that has a majority but no write quorum delays reads.
 constexpr Duration kMaxReadDelay = 500ms;
+// The same without a waiting read.
+constexpr Duration kMaxUnreadableTime = 3s;
 // How long a rewrite waits for reclamation on full members. The shard serves no request meanwhile.
 constexpr Duration kMaxSpaceWait = 500ms;
 
@@ -88,7 +90,7 @@ bool QuorumWrite::advance_state() {
   if (ownership_.has_ended()) return finish_write(make_epoch_ended_error());
   const bool is_delay_known = goal_ == Goal::kReadable && ownership_.has_delayed_rewrite();
   if (route_.is_majority(requests_.get_succeeded()) && (is_delay_known || is_write_quorum_delayed()) &&
-      sync_host_records()) {
+      should_become_readable() && sync_host_records()) {
     FEDPOOL_COVER("client.readable_without_write_quorum");
     if (goal_ == Goal::kReadable) {
       if (timer_.get_elapsed_time() >= kMaxReadDelay) ownership_.record_delayed_rewrite();
@@ -112,7 +114,7 @@ bool QuorumWrite::handle_timeout() {
   if (route_.has_timed_out(options_.deadline, goal_ == Goal::kWriteQuorum)) return finish_write(make_timeout_error());
   requests_.duplicate_requests(timer_.advance(requests_.get_pending()), checksums_, data_);
   if (ownership_.get_state().locator.is_stalled(timer_.get_elapsed_time()) && is_write_quorum_delayed()) {
-    ownership_.get_state().locator.handle_stalled_write(requests_.get_failed());
+    ownership_.get_state().locator.handle_stalled_write(requests_.get_failed(), timer_.get_elapsed_time());
   }
   requests_.reset_members(requests_.get_failed() | requests_.get_deferred());
   if (record_syncs_) record_syncs_->reset_members(record_syncs_->get_failed());
@@ -205,9 +207,16 @@ void QuorumWrite::send_requests(MemberSet late) {
   for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);
 }
 
+// That takes a further request to each holder, so a write that is only late does it only for a read.
+bool QuorumWrite::should_become_readable() const {
+  return goal_ == Goal::kReadable || ownership_.has_waiting_reads() || record_syncs_ || requests_.get_failed().any() ||
+         timer_.get_elapsed_time() >=
+             route_.get_round_trip().extend_delay(kMaxUnreadableTime, rpc::kTimeoutRoundTripCount);
+}
+
 bool QuorumWrite::is_write_quorum_delayed() const {
   const MemberSet unavailable = requests_.get_failed() | route_.find_unresponsive(kStallTime);
-  return timer_.get_elapsed_time() >= kMaxReadDelay ||
+  return timer_.get_elapsed_time() >= route_.get_round_trip().extend_delay(kMaxReadDelay, rpc::kHedgeRoundTripCount) ||
          !route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
 }
 

@@ -73,7 +73,11 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     }
     if (request_id != 0) channel->second->record_queue_progress(!reply->blocks.data.empty());
     if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
-      channel->second->get_latencies().add_sample(get_receiver_age(request_id), scheduler_.get_time());
+      const Duration latency = get_receiver_age(request_id);
+      channel->second->get_latencies().add_sample(latency, scheduler_.get_time());
+      const replication::ServiceTimes& times = reply->header.service_times;
+      endpoint_.get_round_trip().add_sample(
+          link->get_peer_address(), latency - times.queue_us * 1us - times.store_us * 1us - times.device_us * 1us);
     }
   }
   const uint64_t number = request_id >> ReplyReceiver::kTagBits;

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kUnansweredPingInterval = 50ms;
 constexpr Duration kAnsweredPingInterval = 1ms;
 constexpr Duration kBlockedSilence = 1s;
+// A skipped write costs a synchronization and a new epoch, which take more packets than this many requests.
+constexpr uint64_t kMinBlockedUnitCount = 32;
 constexpr Duration kReportLifetime = 200ms;
 constexpr size_t kBacklogBytes = 64 * kKiB;
 constexpr size_t kBlockedBytes = rpc::kMaxPendingWriteBytes / 2;
@@ -55,16 +57,16 @@ rpc::LinkPtr PeerChannel::get_backup_link() {
 void PeerChannel::record_reply() {
   has_failed_ = false;
   unanswered_since_.reset();
-  if (!std::exchange(is_ping_unanswered_, false)) return;
+  if (!ping_time_) return;
   next_ping_time_ = std::min(next_ping_time_, scheduler_.get_time() + kAnsweredPingInterval);
 }
 
 void PeerChannel::record_ping_reply() {
-  if (ping_times_.empty()) return;
-  const Duration latency = scheduler_.get_time() - ping_times_.front();
+  if (!ping_time_) return;
+  const Duration latency = get_ping_age();
   if (latency >= kMinOverloadLatency) congestion_end_time_ = scheduler_.get_time() + kMaxOverloadLifetime;
   record_latency(latency);
-  ping_times_.pop_front();
+  ping_time_.reset();
 }
 
 // The latency of a queue that advances grows gradually.
@@ -107,28 +109,29 @@ void PeerChannel::record_latency(Duration latency) {
 }
 
 void PeerChannel::record_close() {
-  ping_times_.clear();
+  ping_time_.reset();
   link_index_.erase(link_.get());
-  is_ping_unanswered_ = false;
   has_failed_ = true;
   unanswered_since_.reset();
 }
 
 bool PeerChannel::is_unresponsive(Duration timeout, TimePoint now) {
-  if (!has_failed_ && get_silence(now) < timeout) return false;
+  if (!has_failed_ && get_silence(now) < endpoint_.get_round_trip().extend_delay(timeout, rpc::kHedgeRoundTripCount))
+    return false;
   maybe_ping();
   return true;
 }
 
 bool PeerChannel::is_blocked() const {
-  // Hedges complete the requests that a congested link has queued, so nothing else limits its queue. Fences share it.
-  if (get_ping_age() >= endpoint_.get_round_trip().extend_delay(kBlockedSilence, rpc::kHedgeRoundTripCount) ||
-      (is_overloaded() && get_abandoned_bytes() >= kBlockedAbandonedBytes)) {
+  if ((is_overloaded() && get_abandoned_bytes() >= kBlockedAbandonedBytes) ||
+      (link_ && link_->get_pending_write_bytes() >= kBlockedBytes)) {
     return true;
   }
-  return get_silence(scheduler_.get_time()) >=
-             endpoint_.get_round_trip().extend_delay(kBlockedSilence, rpc::kTimeoutRoundTripCount) ||
-         (link_ && link_->get_pending_write_bytes() >= kBlockedBytes);
+  if (!has_failed_ && unit_count_since_ping_ < kMinBlockedUnitCount) return false;
+  // Hedges complete the requests that a congested link has queued, so nothing else limits its queue. Fences share it.
+  const rpc::RoundTripEstimator& round_trip = endpoint_.get_round_trip();
+  return get_ping_age() >= round_trip.extend_delay(kBlockedSilence, rpc::kHedgeRoundTripCount) ||
+         get_silence(scheduler_.get_time()) >= round_trip.extend_delay(kBlockedSilence, rpc::kTimeoutRoundTripCount);
 }
 
 void PeerChannel::maybe_discard_abandoned_writes() {
@@ -141,9 +144,7 @@ int64_t PeerChannel::get_abandoned_bytes() const {
   return link_ ? static_cast<int64_t>(link_->get_pending_write_bytes()) - awaited_bytes_ : 0;
 }
 
-Duration PeerChannel::get_ping_age() const {
-  return ping_times_.empty() ? Duration() : scheduler_.get_time() - ping_times_.front();
-}
+Duration PeerChannel::get_ping_age() const { return ping_time_ ? scheduler_.get_time() - *ping_time_ : Duration(); }
 
 bool PeerChannel::has_unsent_frames() const {
   const size_t byte_count = link_ ? link_->get_pending_write_bytes() : 0;
@@ -158,11 +159,11 @@ bool PeerChannel::is_saturated(Duration limit) const {
 void PeerChannel::maybe_ping() {
   if (scheduler_.get_time() < next_ping_time_) return;
   next_ping_time_ = scheduler_.get_time() + kUnansweredPingInterval;
-  // A second ping on the same link cannot be answered sooner, and in an overload their number grows with the latency.
-  if (is_ping_unanswered_ && unanswered_since_) return;
-  is_ping_unanswered_ = true;
   rpc::Link& link = start_request();
-  if (!link.is_closed()) ping_times_.push_back(scheduler_.get_time());
+  // A second ping on the same link cannot be answered sooner, and in an overload their number grows with the latency.
+  if (ping_time_ || link.is_closed()) return;
+  ping_time_ = scheduler_.get_time();
+  unit_count_since_ping_ = 0;
   replication::send_request(link, {.type = replication::FrameType::kPing});
 }
 

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <optional>
 
 #include "base/throttle.h"
@@ -46,6 +45,7 @@ class PeerChannel {
   void record_request_latency(Duration latency);
   // Records the reply to any request other than a ping.
   void record_queue_progress(bool has_data);
+  void record_sent_units(uint64_t unit_count) { unit_count_since_ping_ += unit_count; }
   void record_sent_write() { write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time()); }
   void record_finished_write() { write_wait_start_time_ = TimePoint::max(); }
   // Counts the payload of the writes whose replies are still needed. `byte_count` may be negative.
@@ -84,7 +84,7 @@ class PeerChannel {
   [[nodiscard]] bool has_unsent_frames() const;
   // Sends a ping unless one was sent recently. A server answers it even if its device is busy.
   void maybe_ping();
-  // Returns the age of the oldest unanswered ping, or zero.
+  // Returns the age of the unanswered ping, or zero.
   [[nodiscard]] Duration get_ping_age() const;
   [[nodiscard]] Duration get_expected_latency() const { return expected_latency_; }
   // Whether the server has recently reported a latency above `limit`, or most requests take twice that.
@@ -107,7 +107,6 @@ class PeerChannel {
   Throttle backup_connection_throttle_{10s};
   int64_t awaited_bytes_ = 0;
   bool has_failed_ = false;
-  bool is_ping_unanswered_ = false;
   std::optional<TimePoint> unanswered_since_;
   TimePoint next_ping_time_ = TimePoint::min();
   Duration expected_latency_{};
@@ -120,7 +119,8 @@ class PeerChannel {
   TimePoint late_reply_time_ = TimePoint::min();
   TimePoint overload_end_time_ = TimePoint::min();
   RecentLatencies latencies_;
-  std::deque<TimePoint> ping_times_;  // Of the unanswered pings, which a server answers in order.
+  std::optional<TimePoint> ping_time_;  // Of the unanswered ping.
+  uint64_t unit_count_since_ping_ = 0;
 };
 
 }  // namespace fedpool::client

@@ -8,6 +8,9 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kMinSearchTime = 250ms;
+// A manager replaces no silent member sooner, and the other members refuse a request under an older config.
+constexpr Duration kMinSearchedSilence = 1s;
+constexpr Duration kMaxSearchTime = 2s;
 constexpr Duration kMinBlockingSilence = 200ms;
 // Replaces these delays in an overload.
 constexpr int kRoundTripCount = 8;
@@ -43,6 +46,10 @@ void ShardLocator::search_config() {
   if (search_.is_empty()) search_.spawn(exchange_configs(route_));
 }
 
+void ShardLocator::maybe_search_config(MemberSet failed, Duration elapsed_time) {
+  if (elapsed_time >= extend_delay(failed.any() ? kStallTime : kMinSearchedSilence)) search_config();
+}
+
 void ShardLocator::clear_read_only_members() {
   update_relocations(*route_, [&](auto& known) { replication::select_read_only_members(*route_, {}, {}, known); });
 }
@@ -53,8 +60,8 @@ Duration ShardLocator::extend_delay(Duration minimum) const {
   return pool_.gateway.endpoint.get_round_trip().extend_delay(minimum, kRoundTripCount);
 }
 
-void ShardLocator::handle_stalled_write(MemberSet failed) {
-  search_config();
+void ShardLocator::handle_stalled_write(MemberSet failed, Duration elapsed_time) {
+  maybe_search_config(failed, elapsed_time);
   if (!route_->is_write_quorum(~(find_silent_members() | failed))) report_silent_members();
 }
 
@@ -64,12 +71,13 @@ void ShardLocator::report_silent_members() {
 }
 
 MemberSet ShardLocator::find_silent_members() const {
-  return route_->find_unresponsive(extend_delay(kMinBlockingSilence));
+  return route_->find_unreachable(extend_delay(kMinBlockingSilence));
 }
 
 Task<> ShardLocator::exchange_configs(RoutePtr route) {
   Runtime& runtime = pool_.gateway.runtime;
-  const Duration search_time = extend_delay(kMinSearchTime);
+  // A member answers as soon as it has a newer config, so a longer search delays nothing.
+  const Duration search_time = extend_delay(std::clamp(route->get_longest_ping_age(), kMinSearchTime, kMaxSearchTime));
   const TimePoint end_time = runtime.get_time() + search_time;
   proto::ExchangeConfigRequest request;
   *request.mutable_config() = route->get_config();

@@ -64,13 +64,15 @@ class ShardLocator {
 
   // For a short time, exchanges configs with the members and the pool. Call repeatedly while requests make no progress.
   void search_config();
+  // As search_config(), for a request that the members `failed` have failed or that has waited for `elapsed_time`.
+  void maybe_search_config(MemberSet failed, Duration elapsed_time);
   // A later search may set them again.
   void clear_read_only_members();
   // Whether a request that has waited this long is later than an overload explains.
   [[nodiscard]] bool is_stalled(Duration elapsed_time) const;
-  // As search_config(), and reports the unresponsive members if they prevent a write quorum.
+  // As maybe_search_config(), and reports the unresponsive members if they prevent a write quorum.
   // `failed` holds the members that refused the write, such as a full standby.
-  void handle_stalled_write(MemberSet failed = {});
+  void handle_stalled_write(MemberSet failed = {}, Duration elapsed_time = Duration::max());
   // Asks the manager to replace the silent members without a grace period.
   void report_silent_members();
 

@@ -8,6 +8,12 @@ constexpr Duration kOverloadedWriteTimeout = 20s;
 
 }  // namespace
 
+Duration ShardRoute::get_longest_ping_age() const {
+  Duration age{};
+  for (const std::shared_ptr<PeerChannel>& channel : channels_) age = std::max(age, channel->get_ping_age());
+  return age;
+}
+
 MemberSet ShardRoute::find_overloaded() const {
   MemberSet members;
   for (size_t index = 0; index < channels_.size(); ++index) members[index] = channels_[index]->is_overloaded();

@@ -55,6 +55,7 @@ class ShardRoute : public replication::ShardQuorum {
     return members;
   }
 
+  [[nodiscard]] Duration get_longest_ping_age() const;
   [[nodiscard]] MemberSet find_overloaded() const;
   [[nodiscard]] MemberSet find_congested() const;
   // As find_unresponsive(), without the members whose overload explains their silence.

@@ -51,8 +51,12 @@ std::optional<Task<>> Admission::run_stage() {
       }
       [[fallthrough]];
     case Stage::kBulkWindow:
-      stage_ = Stage::kLink;
+      stage_ = Stage::kCongestionWindow;
       if ((request_.is_large || ticket_->is_above_budget) && !is_blocked()) return wait_for_bulk_window();
+      [[fallthrough]];
+    case Stage::kCongestionWindow:
+      stage_ = Stage::kLink;
+      if (pool_.get_congestion_window().is_active() && !permit_ && !is_blocked()) return wait_for_congestion_window();
       [[fallthrough]];
     case Stage::kLink:
       stage_ = Stage::kDeadline;
@@ -102,6 +106,11 @@ Task<> Admission::wait_for_bulk_window() {
   }
 }
 
+Task<> Admission::wait_for_congestion_window() {
+  const traffic::StageScope scope(&trace_, traffic::Stage::kLink);
+  congestion_permit_ = co_await pool_.get_congestion_window().acquire_permit();
+}
+
 // A request above the declared size gets more time, so that its pieces do not displace those of smaller requests.
 TimePoint Admission::get_link_deadline() const {
   if (ticket_->is_above_budget) return rpc::LinkShaper::kBackground;
@@ -144,6 +153,7 @@ void Admission::release_queues() {
   request_.pending.budget.refund_ticket(*std::move(ticket_));
   ticket_.reset();
   permit_.reset();
+  congestion_permit_.reset();
 }
 
 Task<std::unique_ptr<BulkWindow::Permit>> acquire_read_permit(PoolSession& pool, const ShardSession* session,

@@ -34,13 +34,14 @@ class Admission {
   [[nodiscard]] const RequestOptions& get_options() const { return options_; }
 
  private:
-  enum class Stage { kSession, kWriteQuorum, kBudget, kBulkWindow, kLink, kDeadline, kFinished };
+  enum class Stage { kSession, kWriteQuorum, kBudget, kBulkWindow, kCongestionWindow, kLink, kDeadline, kFinished };
 
   std::optional<Task<>> run_stage();
   Task<> wait_for_session();
   Task<> wait_for_write_quorum();
   Task<> wait_for_budget();
   Task<> wait_for_bulk_window();
+  Task<> wait_for_congestion_window();
   // Returns the position of the piece in the queue of the host's link.
   [[nodiscard]] TimePoint get_link_deadline() const;
   // Sets the options, fails the piece, or returns it to kWriteQuorum.
@@ -61,6 +62,7 @@ class Admission {
   RequestOptions options_;
   std::optional<traffic::VolumeBudget::Ticket> ticket_;
   std::unique_ptr<BulkWindow::Permit> permit_;
+  CongestionWindow::Permit congestion_permit_;
 };
 
 // Returns null instead of a permit if `session`, which may be null, has no read quorum, so that no data would arrive.

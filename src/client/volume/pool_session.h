@@ -6,6 +6,7 @@
 #include "client/transport/shard_locator.h"
 #include "client/volume.h"
 #include "client/volume/bulk_window.h"
+#include "client/volume/congestion_window.h"
 #include "traffic/pool_traffic.h"
 
 namespace fedpool::client {
@@ -45,6 +46,7 @@ class PoolSession {
   // A shard stalled then, and no write of any volume has succeeded since its detection.
   std::optional<TimePoint>& get_write_outage_time() { return write_outage_time_; }
   BulkWindow& get_bulk_window(bool is_write) { return is_write ? write_window_ : read_window_; }
+  CongestionWindow& get_congestion_window() { return congestion_window_; }
   [[nodiscard]] rpc::HostLink* get_host_link() const { return context_.gateway.router.get_host_link(); }
   traffic::TrafficReporter& get_reporter() { return traffic_.get_reporter(); }
 
@@ -72,6 +74,7 @@ class PoolSession {
   // Reads and writes load opposite directions of a link.
   BulkWindow read_window_{get_runtime()};
   BulkWindow write_window_{get_runtime()};
+  CongestionWindow congestion_window_{get_runtime(), context_.gateway.endpoint.get_round_trip()};
   Address manager_address_;
   Address relay_address_;               // The last server that has named the manager or relayed a report.
   Throttle late_server_search_{500ms};  // It visits every shard, and each attachment causes a report.

@@ -215,6 +215,7 @@ void MemberSession::count_outage(Duration silence) {
   if (now > view_.return_time + kOutageRetention) view_.outage_count = 0;
   if (silence >= kMinGracePeriod && !view_.is_in_maintenance) ++view_.outage_count;
   view_.return_time = now;
+  if (!view_.peer.was_only_late) view_.reconnection_time = now;
 }
 
 Task<> MemberSession::run_calls() {

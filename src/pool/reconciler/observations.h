@@ -51,6 +51,7 @@ struct MemberView {
   // When the server last became responsive again, and how many recent silences were long enough to start moves.
   TimePoint return_time = TimePoint::min();
   uint32_t outage_count = 0;
+  TimePoint reconnection_time = TimePoint::min();  // The last return_time after which it may have missed messages.
   // The last restart, and the length of the series of restarts that it ends.
   TimePoint restart_time = TimePoint::min();
   uint32_t restart_count = 0;

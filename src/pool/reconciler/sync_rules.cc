@@ -14,6 +14,8 @@ namespace {
 
 // A server with this many recent outages is moved off even if it has returned.
 constexpr uint32_t kFlappingOutageCount = 2;
+// A synchronization and the new epochs add to the queue that has made a member miss writes.
+constexpr Duration kLateRenewalInterval = 15s;
 
 const MemberView& get_member_view(const ShardEditor& editor, const proto::ShardMember& member) {
   return editor.get_observations().members.at(get_server_id(member.server()));
@@ -100,14 +102,17 @@ bool is_renewal_due(const ShardEditor& editor) {
   const proto::ShardConfig& config = editor.get_config();
   const TimePoint config_time = editor.get_progress().config_time;
   bool needs_sync = false;
+  Duration interval = kMinRenewalInterval;
   for (const proto::GrantRecord& record : editor.get_shard().grants()) {
     const proto::GrantReport* report = observations.find_report(record);
     if (record.state() != proto::GrantRecord::ACTIVE || report == nullptr) continue;
-    if (!record.grant().is_standby() && observations.get_member(record).return_time > config_time) return true;
+    const MemberView& member = observations.get_member(record);
+    if (!record.grant().is_standby() && member.reconnection_time > config_time) return true;
+    if (member.peer.is_late) interval = kLateRenewalInterval;
     needs_sync |= report->needs_sync() && report->config_number() == config.number();
   }
-  if (needs_sync) editor.schedule_check(config_time + kMinRenewalInterval);
-  return needs_sync && !replication::is_sync_pending(config) && observations.now >= config_time + kMinRenewalInterval &&
+  if (needs_sync) editor.schedule_check(config_time + interval);
+  return needs_sync && !replication::is_sync_pending(config) && observations.now >= config_time + interval &&
          observations.are_usable(list_replicas(editor.get_shard()));
 }
 

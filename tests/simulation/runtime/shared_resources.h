@@ -16,9 +16,17 @@ class LinkQueue {
   TimePoint transmit_bytes(size_t payload_bytes, TimePoint now) {
     const size_t byte_count = payload_bytes + kHeaderBytes * divide_rounding_up(payload_bytes, kMaxPayloadBytes);
     byte_count_ += byte_count;
-    idle_time_ = std::max(idle_time_, now - get_transmission_time(kBurstBytes)) + get_transmission_time(byte_count);
+    ++segment_count_;
+    idle_time_ = std::max(idle_time_, now - get_transmission_time(kBurstBytes)) + get_transmission_time(byte_count) +
+                 segment_time_;
     return std::max(now, idle_time_);
   }
+
+  // Sets the time that each segment takes in addition to its bytes, as in a tunnel that runs on one core.
+  void set_segment_time(Duration segment_time) { segment_time_ = segment_time; }
+  [[nodiscard]] Duration get_segment_time() const { return segment_time_; }
+  [[nodiscard]] Duration get_backlog(TimePoint now) const { return std::max(now, idle_time_) - now; }
+  [[nodiscard]] uint64_t get_segment_count() const { return segment_count_; }
 
   [[nodiscard]] double get_bytes_per_second() const { return bytes_per_second_; }
   // Includes the packet headers.
@@ -34,7 +42,9 @@ class LinkQueue {
   }
 
   double bytes_per_second_;
+  Duration segment_time_{};
   uint64_t byte_count_ = 0;
+  uint64_t segment_count_ = 0;
   TimePoint idle_time_;
 };
 

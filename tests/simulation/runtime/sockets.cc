@@ -149,6 +149,9 @@ class ProcessNetwork final : public Network {
     const TimePoint deadline = process_.get_time() + timeout;
     ++network_.get_sent_traffic(process_).connection_count;
     TimePoint reply_time = process_.get_time() + network_.draw_latency() + network_.draw_latency();
+    if (const SimulatedProcess* server = find_binding(network_.get_stream_bindings(), address).process) {
+      reply_time += pass_links(process_, *server) + pass_links(*server, process_);
+    }
     for (Duration retransmission_delay = 1s; reply_time < deadline; retransmission_delay *= 2) {
       co_await sleep_until(process_, reply_time);
       reply_time += retransmission_delay;
@@ -162,6 +165,13 @@ class ProcessNetwork final : public Network {
   }
 
  private:
+  // Returns how long a SYN or its answer waits in the queues of both hosts.
+  Duration pass_links(const SimulatedProcess& source, const SimulatedProcess& destination) {
+    const TimePoint now = process_.get_simulation().get_time();
+    return (network_.pass_source_link(source, destination, 0) - now) +
+           (network_.pass_destination_link(source, destination, 0) - now);
+  }
+
   bool try_handshake(const SimulatedProcess& server) {
     return network_.is_reachable(process_, server) && network_.is_reachable(server, process_) &&
            !network_.draw_event(network_.get_conditions().loss_probability);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/test_hooks.h"
+#include "simulation/cluster/large_fleet_mode.h"
 #include "simulation/cluster/loaded_cluster.h"
 #include "simulation/runtime/status_matchers.h"
 
@@ -12,14 +13,6 @@ namespace fedpool::simulation {
 inline constexpr ServerHardware kSlowHardware{
     .profile = {.iops = 1000, .bandwidth_bytes_per_second = 16 * kMiB, .latency = 200us}, .emulates_device = true};
 inline const PoolOptions kLaxPool{.capacity_bytes = 16 * kMiB, .iops = 100, .p99 = 200ms};
-
-// While it exists, every process has the periods of a fleet of 1,000 servers.
-struct LargeFleetMode {
-  LargeFleetMode() { test_hooks::get_switches().at("large_fleet") = true; }
-  LargeFleetMode(const LargeFleetMode&) = delete;
-  LargeFleetMode& operator=(const LargeFleetMode&) = delete;
-  ~LargeFleetMode() { test_hooks::get_switches().at("large_fleet") = false; }
-};
 
 // Waits until the manager reports `state`, with a reason that contains `reason_part`.
 inline testing::AssertionResult wait_for_state(LoadedCluster& cluster, PoolId pool_id, proto::PoolState state,

@@ -10,8 +10,6 @@ namespace {
 
 // The longest time for which a write that has a majority but no write quorum delays reads.
 constexpr Duration kMaxReadDelay = 500ms;
-// The same without a waiting read.
-constexpr Duration kMaxUnreadableTime = 3s;
 // How long a rewrite waits for reclamation on full members. The shard serves no request meanwhile.
 constexpr Duration kMaxSpaceWait = 500ms;
 
@@ -210,8 +208,7 @@ void QuorumWrite::send_requests(MemberSet late) {
 // That takes a further request to each holder, so a write that is only late does it only for a read.
 bool QuorumWrite::should_become_readable() const {
   return goal_ == Goal::kReadable || ownership_.has_waiting_reads() || record_syncs_ || requests_.get_failed().any() ||
-         timer_.get_elapsed_time() >=
-             route_.get_round_trip().extend_delay(kMaxUnreadableTime, rpc::kTimeoutRoundTripCount);
+         timer_.get_elapsed_time() >= route_.get_round_trip().extend_delay(kMaxReadDelay, rpc::kTimeoutRoundTripCount);
 }
 
 bool QuorumWrite::is_write_quorum_delayed() const {

@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
-#include "runtime/scoped_increment.h"
 
 namespace fedpool::client {
 namespace {
@@ -157,11 +156,6 @@ void Ownership::reduce_tail_limit(uint64_t sequence) {
   reduction_sequence_ = last_sequence_;
   tail_limit_ = std::max(1.0, std::min<double>(tail_limit_, get_tail_length()) / 2);
   expedite_writes();
-}
-
-Task<> Ownership::wait_for_readable_write() {
-  const ScopedIncrement waiting(waiting_read_count_);
-  co_await became_readable_.wait();
 }
 
 void Ownership::mark_readable(UncommittedWrite& write) {

@@ -168,9 +168,7 @@ class Ownership : private RouteListener {
   void send_watermark(Duration max_delay = 0s);
   // Whether a read may return `version`, which is of this epoch or settled.
   [[nodiscard]] bool is_readable(Version version) const;
-  // Waits until any write becomes readable, or the epoch ends.
-  Task<> wait_for_readable_write();
-  [[nodiscard]] bool has_waiting_reads() const { return waiting_read_count_ > 0; }
+  Condition& get_readable_condition() { return became_readable_; }
 
  private:
   friend EpochWaiter;
@@ -216,7 +214,6 @@ class Ownership : private RouteListener {
   IntrusiveList<UncommittedWrite> uncommitted_writes_;
   IntrusiveList<EpochWaiter> waiters_;
   Wakeup became_readable_{*this};
-  size_t waiting_read_count_ = 0;
   Wakeup watermark_advanced_{*this};
   Wakeup uninformed_member_replied_{*this};
 };

@@ -88,7 +88,7 @@ bool QuorumWrite::advance_state() {
   if (ownership_.has_ended()) return finish_write(make_epoch_ended_error());
   const bool is_delay_known = goal_ == Goal::kReadable && ownership_.has_delayed_rewrite();
   if (route_.is_majority(requests_.get_succeeded()) && (is_delay_known || is_write_quorum_delayed()) &&
-      should_become_readable() && sync_host_records()) {
+      sync_host_records()) {
     FEDPOOL_COVER("client.readable_without_write_quorum");
     if (goal_ == Goal::kReadable) {
       if (timer_.get_elapsed_time() >= kMaxReadDelay) ownership_.record_delayed_rewrite();
@@ -203,12 +203,6 @@ void QuorumWrite::send_requests(MemberSet late) {
     flags |= replication::RequestHeader::kFailover;
   FEDPOOL_COVER("client.standby_write");
   for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);
-}
-
-// That takes a further request to each holder, so a write that is only late does it only for a read.
-bool QuorumWrite::should_become_readable() const {
-  return goal_ == Goal::kReadable || ownership_.has_waiting_reads() || record_syncs_ || requests_.get_failed().any() ||
-         timer_.get_elapsed_time() >= route_.get_round_trip().extend_delay(kMaxReadDelay, rpc::kTimeoutRoundTripCount);
 }
 
 bool QuorumWrite::is_write_quorum_delayed() const {

@@ -53,7 +53,6 @@ class QuorumWrite final : public QuorumOperation, private ReplyObserver {
   void maybe_repeat_as_oldest();
   void report_missed_quorum();
   void send_requests(MemberSet late);
-  [[nodiscard]] bool should_become_readable() const;
   [[nodiscard]] bool is_write_quorum_delayed() const;
   [[nodiscard]] bool is_write_quorum_queued(MemberSet excluded = {}) const;
   [[nodiscard]] bool is_majority_full() const;

@@ -75,7 +75,7 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
     co_return co_await QuorumRead(ownership, blocks, mode, options).read_contents();
   while (!ownership.has_ended() && overtake_preceding_writes(ownership, blocks)) {
     FEDPOOL_COVER("client.read_waits_for_earlier_connection");
-    co_await ownership.wait_for_readable_write();
+    co_await ownership.get_readable_condition().wait();
   }
   const replication::CommitState& commit_state = ownership.get_state().commit_state;
   Result<BlockContents> contents = co_await QuorumRead(ownership, blocks, mode, options).read_contents();
@@ -90,7 +90,7 @@ Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, Bl
     }
     while (!ownership.has_ended() && !ownership.is_readable(extent.version)) {
       FEDPOOL_COVER("client.read_waits_for_write");
-      co_await ownership.wait_for_readable_write();
+      co_await ownership.get_readable_condition().wait();
     }
   }
   const auto is_pending = [&](const Extent& extent) {

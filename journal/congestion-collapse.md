@@ -48,17 +48,17 @@ The burst, 40 to 60 s after it. Each row turns off one change with a temporary s
 Differences of a few points are noise. The changes of the last row never act in this scenario once the others keep the queue below 1 s.
 They are for a single slow host, and were not measured separately there.
 
-| Scenario, last 20 s | Goodput | Failed requests | Moves |
+| Final code, last 20 s | Goodput | Failed requests | Moves |
 |---|---|---|---|
-| Burst | 100% | 0 | 0 |
-| All hosts at a third of their rate for 10 s | 97% | 0 | 0 |
-| One host at half its rate for 40 s; the other hosts' requests | 86% | 0 | 2 |
-| Rack failure, during the repair | 67% | 0 | The repair |
+| Burst | 97% | 0 | 0 |
+| All hosts at a third of their rate for 10 s | 100% | 2 | 0 |
+| One host at half its rate for 40 s; the other hosts' requests | 97% | 0 | 1 |
+| Rack failure, during the repair | 62% | 0 | The repair |
 
 ## What failed
 
 - **A rate that falls with the cube of the median**, instead of a window. Whenever the queue drained, all waiting requests left at once, and met a low estimate. Goodput was 85%, against 90% without it.
-- **Making a late write readable only if a read waits.** It saves two probes per late write, and gained nothing measurable.
+- **Making a late write readable only if a read waits.** It saves two probes per late write, and gained nothing measurable in the burst. The first table includes it.
 
 ## What stands in the way
 
@@ -67,4 +67,5 @@ They are for a single slow host, and were not measured separately there.
 - A connection attempt ends after 2 s unless the caller's own median is high. A host with a longer queue cannot be reconnected, and counts as unreachable.
 - Repairs are paced by bytes, not by packets. With nearly empty shards, their configs and fences take a third of this model's capacity.
 - After the burst, hedges keep the hosts at 87%, where this model's queues delay requests enough to cause further hedges.
+- When all hosts are at 180% for 10 s, the queues reach 10 s before the estimators follow, and two requests still fail. `--fault slow_fleet --slowdown 3` is therefore no test yet.
 - Status queries are not in the model.

@@ -203,10 +203,20 @@ TEST_P(SaturationByReads, SlowDownlinkFailsNoRead) {
   EXPECT_OK(status);
 }
 
-// From 5 to 12 s between two time slices, about one run in five fails.
+using SaturationOfProcessors = Saturation;
+INSTANTIATE_TEST_SUITE_P(ExtremeOverload, SaturationOfProcessors,
+                         testing::Values(SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 20000}));
+
+TEST_P(SaturationOfProcessors, FailsNoRequest) {
+  start_load();
+  run_overload();
+  cluster.advance_time(1min);
+  EXPECT_OK(status);
+}
+
 using KnownIssueOfSaturation = Saturation;
 INSTANTIATE_TEST_SUITE_P(ExtremeOverload, KnownIssueOfSaturation,
-                         testing::Values(SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 20000}));
+                         testing::Values(SaturationCase{.bottleneck = Bottleneck::kProcessors, .limit = 30000}));
 
 TEST_P(KnownIssueOfSaturation, FailsRequests) {
   start_load();

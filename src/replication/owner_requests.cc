@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/test_hooks.h"
 #include "replication/control_block.h"
 #include "replication/epoch.h"
 #include "replication/resumption.h"
 #include "replication/tail.h"
+#include "replication/writer_record.h"
 
 namespace fedpool::replication {
 namespace {
@@ -48,6 +50,17 @@ ReplyStatus check_resumptions(Member& member, const RequestHeader& header) {
   return member.check_generation(epoch) ? ReplyStatus::kOk : ReplyStatus::kUnavailable;
 }
 
+// The fence that follows a refusal brings the gateway's record, or the member's, up to date.
+ReplyStatus check_writer(const Member& member, VolumeState& state, const RequestHeader& header, const rpc::Link& link) {
+  if ((header.probe_flags & RequestHeader::kTenant) == 0 ||
+      admits_writer(member.refresh_writer(header.volume_id, state), link.get_peer_identity().name) ||
+      FEDPOOL_PLANTED_BUG("exclusive.member_admits_any_writer")) {
+    return ReplyStatus::kOk;
+  }
+  FEDPOOL_COVER("exclusive.write_refused");
+  return ReplyStatus::kSuperseded;
+}
+
 void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
   if (epoch != state.epoch) {
     state.earlier_write_count = member.get_write_count();
@@ -71,20 +84,35 @@ void apply_watermark(const Member& member, VolumeState& state, const RequestHead
   }
 }
 
-// Requires that the member knows every seal below `watermark`. Keeps the writes that start below `first_block`.
-void release_settled_writes(Member& member, VolumeId volume_id, Version watermark, uint64_t first_block = 0) {
+bool may_be_undone(const CommitState& commit_state, VersionedRange write) {
+  return commit_state.aborts_any_block(write) || commit_state.may_be_deferred(write.version);
+}
+
+// Requires that the member knows every seal below `watermark`.
+void release_settled_writes(Member& member, VolumeId volume_id, Version watermark) {
   const VolumeView view = member.get_view(volume_id);
   Version after;
   for (const VersionedRange write : view.list_uncommitted_writes()) {
     if (write.version > watermark) break;
-    if (write.blocks.begin >= first_block && !view.commit_state->aborts_any_block(write) &&
-        !view.commit_state->may_be_deferred(write.version)) {
-      continue;
-    }
+    if (!may_be_undone(*view.commit_state, write)) continue;
     view.store.release_versions(view.object_id, {after, {write.version.epoch, write.version.sequence - 1}});
     after = write.version;
   }
   view.store.release_versions(view.object_id, {after, watermark});
+}
+
+// See SealRequest.first_released_block. A range of versions would also release a live write that is not stored yet.
+void release_settled_entries(Member& member, VolumeId volume_id, Version settled_through, uint64_t first_block) {
+  const VolumeView view = member.get_view(volume_id);
+  std::map<Version, bool> is_releasable_by_version;
+  for (const VersionedRange write : view.list_uncommitted_writes()) {
+    is_releasable_by_version.try_emplace(write.version, write.version <= settled_through).first->second &=
+        write.blocks.begin >= first_block && !may_be_undone(*view.commit_state, write);
+  }
+  for (const auto& [version, is_releasable] : is_releasable_by_version) {
+    const uint64_t after = FEDPOOL_PLANTED_BUG("snapshot.release_entries_by_range") ? 0 : version.sequence - 1;
+    if (is_releasable) view.store.release_versions(view.object_id, {{version.epoch, after}, version});
+  }
 }
 
 shaper::IoClass get_io_class(const RequestHeader& header) {
@@ -320,6 +348,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
     VolumeState& state = *member->get_volume_state(header.volume_id);
     set_owner(*member, state, header.version.epoch, header.owner_id, link);
     apply_watermark(*member, state, header);
+    status = check_writer(*member, state, header, *link);
     // A running write of an earlier owner will still count toward that owner's quorum, so this owner must see it.
     if (header.type != FrameType::kWrite && member->is_any_write_running(state.earlier_write_count)) {
       FEDPOOL_COVER("replication.read_waits_for_earlier_owner");
@@ -367,6 +396,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (member.is_deleted(volume_id)) co_return absl::NotFoundError("the volume is deleted");
   const VolumeStatePtr state = member.get_volume_state(volume_id);
   member.merge_resumptions(request.resumptions());
+  merge_writer_record(state->writer, request.writer());
   if (member.get_config_number() == request.config().number()) {
     state->requested_fence = {request.epoch(), request.owner_id()};
   }
@@ -390,6 +420,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (!can_serve_epoch(member, request.epoch())) co_return make_inactive_error(member.get_grant_id());
   response.set_epoch(state->epoch);
   response.set_is_granted(is_granted);
+  *response.mutable_writer() = member.refresh_writer(volume_id, *state);
   if (has_other_owner(*state, request.owner_id())) response.set_owner_gateway_id(state->owner_gateway_id);
   attach_resumptions(response, member.get_resumptions());
   if (!is_granted) co_return response;
@@ -452,7 +483,7 @@ Task<Result<proto::SealRequest::Response>> serve_seal(Member& member, proto::Sea
   if (request.first_released_block() != 0) {
     CommitState requested;
     requested.merge(request.commit_state());
-    release_settled_writes(member, volume_id, requested.get_settled_through(), request.first_released_block());
+    release_settled_entries(member, volume_id, requested.get_settled_through(), request.first_released_block());
   }
   // Finds a new seal empty while few writes follow it, so that later fences need not search for its versions.
   (co_await read_tail(member, volume_id, 0)).IgnoreError();

@@ -16,10 +16,13 @@ namespace fedpool::client {
 // settlement stores again and lists in its seal.
 inline constexpr uint64_t kMaxTailWriteCount = 256;
 
+class WriterClaim;
+
 // What a gateway keeps about one volume within one shard, across its epochs.
 struct OwnerState {
   ShardLocator& locator;
   VolumeId volume_id;
+  WriterClaim* claim = nullptr;  // Without one, the volume must not be exclusive.
   GatewayContext& gateway = locator.get_pool().gateway;
   uint64_t owner_id = gateway.runtime.get_random().draw_id<uint64_t>();
   // The highest epoch that this or another owner is known to have used.
@@ -150,7 +153,7 @@ class Ownership : private RouteListener {
   void start_write(UncommittedWrite& write);
   // As start_write(), for a write of the history.
   void start_history_write(UncommittedWrite& write);
-  // Skips sequences until the next write, if it has no data, is of `kind`.
+  // Skips sequences until the next write is of `kind`. One with data gets the sequence of a hole.
   void skip_to_kind(replication::EntryKind kind);
   // Returns a version that no write will have.
   Version skip_version() { return {epoch_, ++last_sequence_}; }

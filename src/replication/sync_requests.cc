@@ -9,6 +9,7 @@
 #include "replication/owner_requests.h"
 #include "replication/wire.h"
 #include "rpc/link_shaper.h"
+#include "runtime/timeout.h"
 
 namespace fedpool::replication {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 constexpr Duration kListTimeout = 2s;
 // Includes the wait in the source's repair queue.
 constexpr Duration kFetchTimeout = 5s;
+// Reads whose callers have timed out would otherwise stay queued, until every read of a slow source is too late.
+constexpr Duration kFetchReadTimeout = 4s;
 constexpr Duration kUrgentLinkDelay = 100ms;
 
 Status check_range(const Member& member, const proto::SyncRange& range, uint64_t max_block_count,
@@ -163,8 +166,11 @@ Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_f
   co_await member.get_context().sync_steps.admit_work(
       estimate_transfer_cpu_time(range.end_block() - range.begin_block()));
   const Result<store::BlockData> data =
-      co_await member.read_blocks(shaper::IoClass::kRepair, VolumeId{range.volume_id()},
-                                  {range.begin_block(), range.end_block()}, get_first_skipped(range));
+      (co_await run_with_timeout(
+           member.get_context().runtime, kFetchReadTimeout,
+           member.read_blocks(shaper::IoClass::kRepair, VolumeId{range.volume_id()},
+                              {range.begin_block(), range.end_block()}, get_first_skipped(range))))
+          .value_or(absl::DeadlineExceededError("the source's device has too many repair reads"));
   if (!data.ok()) co_return data.status();
   co_await member.get_context().shaper.get_send_pacer().wait_for_turn(
       {std::move(link), data->data.size(), member.get_shaped_store().is_repair_urgent(), send_deadline});

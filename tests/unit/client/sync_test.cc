@@ -1,3 +1,4 @@
+#include "runtime/parallel.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -19,6 +20,27 @@ class Sync : public ShardFixture {
 
   simulation::DiskImage old_image;
 };
+
+TEST_F(Sync, AbandonedFetchesDoNotDelayLaterOnesOnASlowSource) {
+  create_shard(3, 0);
+  ASSERT_OK(write_blocks(add_gateway(), 0, 1));
+  simulation.advance_time(10s);
+  servers[0].device.get_options().min_latency = servers[0].device.get_options().max_latency = 500ms;
+  proto::FetchBlocksRequest request;
+  request.mutable_range()->set_grant_id(to_number(servers[0].grant_id));
+  request.mutable_range()->set_volume_id(to_number(volume_id));
+  request.mutable_range()->set_end_block(1);
+  const auto fetch_block = [&]() -> Task<Status> {
+    co_return (
+        co_await servers[1].instance->endpoint->call_for_data(config.replicas(0).server().address(), request, 5s))
+        .status();
+  };
+  size_t failure_count = 0;
+  simulation.run_task(run_in_parallel(servers[1].process, 4000, 4000,
+                                      [&](size_t) -> Task<> { failure_count += !(co_await fetch_block()).ok(); }));
+  ASSERT_GT(failure_count, 2000);
+  EXPECT_OK(simulation.run_task(fetch_block()));
+}
 
 TEST_F(Sync, ReturningReplicaCopiesOnlyWhatItMissedAndFreesTheStandby) {
   write_without_third_replica();

@@ -62,9 +62,15 @@ so the standby filled up, and writes then had no quorum.
 | Before | 26 | 25 s, with errors |
 | A floor of 10% for all repair | 30 | 20 s |
 | Urgent repair in the tier of the write-backs | 20 | 112 ms |
-| **Repair alternates with write-backs while an urgent one waits**, with all other changes and link rates | 15 | 125 ms |
+| Repair alternates with write-backs while an urgent one waits, with all other changes and link rates | 15 | 125 ms |
+| One turn in five, on a later build | 7 | 112 ms |
 
-The repair of its shards with three copies still does not end within the run.
+That was a mistake for other shards. `mixed_small`, whose pools have three copies, missed 37 of 95 windows with the alternation, 38 with one turn in five, 37 if catch-ups did not count,
+and **none** without it: a saturated store that falls behind at all delays its tenants. So only the move of a shard with two replicas gets one turn in five. The repair of other shards
+on such disks still does not end within the run.
+
+**A slow last source.** Twelve new replicas fetched from one slow disk (`fedpool_simulate --focus snapshots`, seed 30070 at the time). The reads of fetches that had timed out stayed
+in its queue, so every later fetch timed out too, for good. A source now cancels a read after 4 s.
 
 ## The pacer
 
@@ -83,6 +89,8 @@ with two scheduling delays it was 6%.
 
 - **Requests above the declared size on a slow link.** Four copies of 64 KiB occupy 250 Mbit/s for 8.4 ms. Pools of 10 ms with 5% of such requests are late at
   about 1% (90007, 90052). Admission would refuse them if they declared that size.
+- **A noisy tenant on a slow link with jitter.** Seed 7107 misses 6 windows in the pools whose gateway's link is busy. Allowing duplicates on a longer backlog, and above the promised rate, changed nothing.
+- **The pacer reacts later than before.** In 90028, which had missed nothing, an incoming link queued 25 ms for about 70 ms during the repair, and one window was missed. We did not isolate the cause.
 - **A repair's grants can take the space of standbys that are still needed.** Writes of a pool that has not bid yet then wait for its repair to start, for up to 575 ms.
   That needs disks so small that five seconds of writes fill 2% of them.
 - **Repair takes 1.4 to 3.5 times its bound.** The last servers are the slowest disks, 100% busy. In 90125 they have a third of the idle IOPS, but receive 56% of the data, because the

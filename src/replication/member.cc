@@ -145,6 +145,7 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, State sta
   // A catch-up is short and frees a standby. A move that retains one replica is one failure away from data loss.
   shaped_store_.set_repair_urgent(config.next_replicas().empty() ||
                                   (quorum_->get_replicas() & quorum_->get_next_replicas()).count() <= 1);
+  shaped_store_.set_relieves_standby(config.replicas_size() == 2 && !config.next_replicas().empty());
   status_.needs_sync = config.converged_number() < required_converged_number_;
   if (is_active() && !is_standby() && !is_read_only() && !is_sync_pending(config))
     status_.synced_number = config.number();

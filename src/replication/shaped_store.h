@@ -17,6 +17,8 @@ class ShapedStore {
       : scheduler_(scheduler), store_(store), shaper_(shaper), cache_(cache), pool_id_(pool_id) {}
 
   void set_repair_urgent(bool is_urgent) { is_repair_urgent_ = is_urgent; }
+  // See shaper::IoRequest.
+  void set_relieves_standby(bool relieves_standby) { relieves_standby_ = relieves_standby; }
   [[nodiscard]] bool is_repair_urgent() const { return is_repair_urgent_; }
   // Returns the size of a repair piece that suits both the device and the network.
   [[nodiscard]] uint64_t get_max_fetch_blocks() const;
@@ -52,7 +54,8 @@ class ShapedStore {
 
   Task<Result<shaper::Permit>> acquire_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
                                               VolumeId volume_id = {}) {
-    return shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_repair_urgent_, volume_id});
+    return shaper_.acquire_permit(
+        {pool_id_, io_class, byte_count, is_write, is_repair_urgent_, volume_id, relieves_standby_});
   }
 
  private:
@@ -64,6 +67,7 @@ class ShapedStore {
   HotBlockCache& cache_;
   PoolId pool_id_;
   bool is_repair_urgent_ = false;
+  bool relieves_standby_ = false;
 };
 
 // Returns the part of `write` that covers `blocks`.

@@ -49,6 +49,7 @@ constexpr double kBackgroundFloor = 0.02;
 // A tenant request that has waited this long in a lower tier may use its pool's grant.
 constexpr Duration kOverdueTime = 1s;
 constexpr int kUrgentRepairWeight = 8;
+constexpr uint64_t kTurnsPerRelievingRepair = 5;  // The others go to maintenance.
 // The servers of one host share its processors. Above this scheduling delay, repair gets a fraction of the device time.
 constexpr Duration kContendedDelay = 250us;
 constexpr int kContendedSlowdown = 5;
@@ -158,11 +159,12 @@ class DeadlineShaper final : public Shaper {
         entry, is_urgent_repair ? service_time / kUrgentRepairWeight : service_time, tier_queue.virtual_time);
     const Duration tag = tier == kGranted ? get_deadline_tag(*pool, now) : fair_tag;
     tier_queue.service_time += service_time;
-    urgent_repair_count_ += is_urgent_repair;
+    const bool relieves_standby = is_urgent_repair && request.relieves_standby;
+    relieving_repair_count_ += relieves_standby;
     const absl::Cleanup uncount_request = [&] {
       pool_queue.remove_request(entry);
       tier_queue.service_time -= service_time;
-      urgent_repair_count_ -= is_urgent_repair;
+      relieving_repair_count_ -= relieves_standby;
     };
     Pool* granted_pool = is_tenant_class(request.io_class) && pool->share.iops > 0 ? pool.get() : nullptr;
     QueuedRequest queued{{}, tag, now, service_time, write_bytes, granted_pool, Condition(scheduler_), {}};
@@ -359,11 +361,10 @@ class DeadlineShaper final : public Shaper {
     for (const Tier tier : {kRepair, kAboveGrant, kBestEffort}) {
       if (tier > first_tier && is_starved(tier, now)) return tier;
     }
-    // Write-backs can saturate an oversold device, while standbys fill up with the writes that await an urgent repair.
-    if (first_tier == kMaintenance && urgent_repair_count_ > 0 && now >= next_repair_time_ &&
-        !tiers_[kRepair].requests.empty()) {
-      is_repair_turn_ = !is_repair_turn_;
-      if (is_repair_turn_) return kRepair;
+    // Write-backs can saturate an oversold device. Delaying them delays its tenants, but a full standby stops writes.
+    if (first_tier == kMaintenance && relieving_repair_count_ > 0 && now >= next_repair_time_ &&
+        !tiers_[kRepair].requests.empty() && ++contended_turn_count_ % kTurnsPerRelievingRepair == 0) {
+      return kRepair;
     }
     return first_tier;
   }
@@ -441,8 +442,8 @@ class DeadlineShaper final : public Shaper {
   TransferPacer send_pacer_{scheduler_};
   TransferPacer receive_pacer_{scheduler_};
   TimePoint next_repair_time_ = TimePoint::min();
-  size_t urgent_repair_count_ = 0;  // Queued requests.
-  bool is_repair_turn_ = false;     // Alternates between maintenance and urgent repair.
+  size_t relieving_repair_count_ = 0;  // Queued requests with IoRequest::relieves_standby.
+  uint64_t contended_turn_count_ = 0;
   // Queued requests share ownership, because a share may be removed while they wait.
   absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;
   std::shared_ptr<Pool> default_pool_ = std::make_shared<Pool>();

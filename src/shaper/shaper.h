@@ -29,6 +29,8 @@ struct IoRequest {
   bool is_write = false;
   bool is_urgent = false;  // Gives a repair a larger share than other repairs.
   VolumeId volume_id{};    // Of a tenant request. The volumes of a pool share what it gets.
+  // An urgent repair of a shard whose writes all need a standby, which fills up meanwhile. It may delay maintenance.
+  bool relieves_standby = false;
 };
 
 // The sum of one pool's grants on this server.

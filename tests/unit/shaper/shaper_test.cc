@@ -34,8 +34,9 @@ struct ShapedDevice {
 
   Task<> run_request(PoolId pool_id, IoClass io_class, Latencies& latencies) {
     const TimePoint start_time = process.get_time();
-    const Result<Permit> permit = co_await shaper->acquire_permit(
-        {pool_id, io_class, kBlockBytes, pool_id == writer_pool_id, pool_id == urgent_pool_id});
+    IoRequest request{pool_id, io_class, kBlockBytes, pool_id == writer_pool_id, pool_id == urgent_pool_id};
+    request.relieves_standby = relieves_standby;
+    const Result<Permit> permit = co_await shaper->acquire_permit(request);
     if (!permit.ok()) co_return;
     EXPECT_OK(co_await shaper->get_metered_device().read(0, kBlockBytes));
     latencies.push_back(process.get_time() - start_time);
@@ -83,6 +84,7 @@ struct ShapedDevice {
   PoolId urgent_pool_id{};
   std::optional<PoolId> writer_pool_id;  // Its permits are those of writes.
   std::deque<Latencies> results;
+  bool relieves_standby = false;
   size_t maintenance_count = 0;
   TaskScope tasks;
 };
@@ -112,6 +114,7 @@ TEST(Shaper, GivesEachPoolItsGrantAndEqualIdleTimeWhateverTheQueueDepth) {
 
 TEST(Shaper, RepairDoesNotOvertakeMaintenanceThatAwaitsOnePermitAtATime) {
   ShapedDevice device;
+  device.urgent_pool_id = kStrictPool;
   device.tasks.spawn(device.run_maintenance());
   device.start_open_loop(kOtherPool, 400);
   const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
@@ -120,15 +123,16 @@ TEST(Shaper, RepairDoesNotOvertakeMaintenanceThatAwaitsOnePermitAtATime) {
   EXPECT_GT(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 500);
 }
 
-TEST(Shaper, UrgentRepairSharesTheIdleTimeWithSaturatingMaintenance) {
+TEST(Shaper, RepairThatRelievesAStandbyGetsAFifthOfTheTimeOfSaturatingMaintenance) {
   ShapedDevice device;
+  device.relieves_standby = true;
   device.urgent_pool_id = kStrictPool;
   device.tasks.spawn(device.run_maintenance());
   device.start_open_loop(kOtherPool, 400);
   const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
   device.simulation.advance_time(kRunTime);
-  EXPECT_NEAR(get_iops(repair), 300, 30);
-  EXPECT_NEAR(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 300, 30);
+  EXPECT_NEAR(get_iops(repair), 120, 15);
+  EXPECT_NEAR(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 480, 30);
 }
 
 TEST(Shaper, WritesTakeTheirCostFromTheGrant) {

@@ -64,6 +64,7 @@ so the standby filled up, and writes then had no quorum.
 | Urgent repair in the tier of the write-backs | 20 | 112 ms |
 | Repair alternates with write-backs while an urgent one waits, with all other changes and link rates | 15 | 125 ms |
 | One turn in five, on a later build | 7 | 112 ms |
+| **That only for the move of a shard with two replicas** | 5 | 3.8 s, not traced |
 
 That was a mistake for other shards. `mixed_small`, whose pools have three copies, missed 37 of 95 windows with the alternation, 38 with one turn in five, 37 if catch-ups did not count,
 and **none** without it: a saturated store that falls behind at all delays its tenants. So only the move of a shard with two replicas gets one turn in five. The repair of other shards
@@ -93,6 +94,6 @@ with two scheduling delays it was 6%.
 - **The pacer reacts later than before.** In 90028, which had missed nothing, an incoming link queued 25 ms for about 70 ms during the repair, and one window was missed. We did not isolate the cause.
 - **A repair's grants can take the space of standbys that are still needed.** Writes of a pool that has not bid yet then wait for its repair to start, for up to 575 ms.
   That needs disks so small that five seconds of writes fill 2% of them.
-- **Repair takes 1.4 to 3.5 times its bound.** The last servers are the slowest disks, 100% busy. In 90125 they have a third of the idle IOPS, but receive 56% of the data, because the
+- **Repair takes 1.8 times its bound** (median of 22 rack failures on disks that are not aged; at worst 2.5). Before the pieces of a repair shared journal writes, it took up to 3.5. The last servers are the slowest disks, 100% busy. In 90125 they have a third of the idle IOPS, but receive 56% of the data, because the
   fast disks have granted all their capacity. Only 28% of their time is repair and 33% is tenants. Half of the rest is the second device operation that a lone piece of 16 KiB costs
   ([store-cells](store-cells.md)). The bound also omits the failover writes.

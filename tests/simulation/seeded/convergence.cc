@@ -71,6 +71,7 @@ Status check_pool_health(RunContext& context, PoolId pool_id, const PoolOptions&
   if (status.target().SerializeAsString() != pool.to_target().SerializeAsString()) {
     return make_error("stale target: {}", pool.name);
   }
+  if (has_volume_limit(context, pool_id)) return make_error("stale volume limit: {}", pool.name);
   if (status.state() != proto::POOL_STATE_HEALTHY) {
     return make_error("unhealthy pool: {}: {}", pool.name, fmt::join(status.reasons(), "; "));
   }
@@ -228,6 +229,11 @@ Task<> track_recovery(RunContext& context) {
       if (status.state() == proto::POOL_STATE_HEALTHY) requirement.record_healthy_report(status.target().copies());
     }
   }
+}
+
+bool has_volume_limit(const RunContext& context, PoolId pool_id) {
+  return std::ranges::any_of(context.control_plane.get_layouts().at(pool_id).volumes(),
+                             [](const proto::VolumeLayout& volume) { return volume.max_iops() > 0; });
 }
 
 Status check_final_state(RunContext& context) {

@@ -23,4 +23,6 @@ void log_cluster_state(RunContext& context);
 // Returns the status of `member` if the incarnation that it names is serving.
 std::optional<replication::ReplicaStatus> find_member_status(RunContext& context, const proto::ShardMember& member);
 
+bool has_volume_limit(const RunContext& context, PoolId pool_id);
+
 }  // namespace fedpool::simulation

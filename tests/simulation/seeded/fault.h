@@ -22,7 +22,7 @@ struct Fault {
   [[nodiscard]] Waiter wait_for_end() const { return sleep_for(context.simulation, duration); }
 };
 
-enum class FaultScope { kOneServer, kManyServers, kGateway, kOperator };
+enum class FaultScope { kOneServer, kManyServers, kGateway, kOperator, kVolumeLimit };
 
 struct FaultKind {
   std::string_view name;
@@ -83,8 +83,8 @@ void restart_gateway(SimulatedGateway& gateway);
 // Restarts each server that has stopped by itself, with an empty disk if its disk is corrupt. Aborts if a server has
 // stopped for a reason other than an injected fault.
 Task<> supervise_servers(RunContext& context);
-// Cancels the drains, deletes the scratch pools and volumes, and restores the targets in context.pools. Repeat it after
-// a failure.
+// Cancels the drains, deletes the scratch pools and volumes, clears the volume limits, and restores the targets in
+// context.pools. Repeat it after a failure.
 Task<> undo_operator_actions(RunContext& context);
 
 }  // namespace fedpool::simulation

@@ -45,6 +45,10 @@ class FaultInjector {
     if (random_.draw_bool(0.7) || scenario_.has_front_ends)
       tasks_.spawn(run_schedule(draw_kinds({kGateway}), interval));
     if (random_.draw_bool(0.7)) tasks_.spawn(run_schedule(draw_kinds({kOperator}), 3 * interval));
+    // A limit reduces the load, so few seeds have one. Its own schedule leaves the frequency of other faults unchanged.
+    if (scenario_.cluster.seed % 11 == 0) {
+      tasks_.spawn(run_schedule(draw_kinds({kVolumeLimit}), scenario_.fault_phase_duration / 3));
+    }
     while (!tasks_.is_empty()) co_await sleep_for(simulation_, kPollInterval);
   }
 

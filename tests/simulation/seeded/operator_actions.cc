@@ -1,5 +1,6 @@
 #include "base/log.h"
 #include "runtime/parallel.h"
+#include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/random_choices.h"
 
@@ -38,12 +39,18 @@ Task<> change_copy_count(Fault fault) {
   return set_target(context, pool_id, pool);
 }
 
-// The limit stays if its removal fails.
 Task<> set_volume_limit(RunContext& context, std::string pool_name, uint64_t max_iops) {
   proto::VolumeSettings settings;
   settings.set_max_iops(max_iops);
   log_result(fmt::format("set the volume of {} to max_iops={}", pool_name, max_iops),
              co_await context.cluster.get_admin().set_volume(pool_name, kDefaultVolumeName, settings));
+}
+
+Task<> limit_volume(Fault fault) {
+  const std::string pool_name = fault.context.pools.at(fault.get_pool_id()).name;
+  co_await set_volume_limit(fault.context, pool_name, 20);
+  co_await fault.wait_for_end();
+  co_await set_volume_limit(fault.context, pool_name, 0);
 }
 
 // The temporary target may be infeasible.
@@ -55,10 +62,7 @@ Task<> change_resources(Fault fault) {
   changed_pool.iops = pool.iops * draw_value(random, {1, 2, 4, 10, 200}) / 2;
   changed_pool.p99 = draw_value<Duration>(random, {pool.p99, pool.p99, 2ms, 1s});
   co_await set_target(fault.context, pool_id, changed_pool);
-  const bool has_limit = changed_pool.p99 == pool.p99;
-  if (has_limit) co_await set_volume_limit(fault.context, pool.name, 20);
   co_await fault.wait_for_end();
-  if (has_limit) co_await set_volume_limit(fault.context, pool.name, 0);
   co_await set_target(fault.context, pool_id, pool);
 }
 
@@ -138,6 +142,7 @@ Task<> undo_operator_actions(RunContext& context) {
     if (context.control_plane.get_layouts().at(pool_id).volumes_size() > 1) {
       log_result("delete volume", co_await admin.delete_volume(pool.name, kScratchName));
     }
+    if (has_volume_limit(context, pool_id)) co_await set_volume_limit(context, pool.name, 0);
     co_await set_target(context, pool_id, pool);
   }
 }
@@ -151,6 +156,7 @@ std::vector<FaultKind> list_operator_actions() {
       {"new_server", kOperator, add_server},
       {"scratch_volume", kOperator, create_and_delete_volume},
       {"scratch_pools", kOperator, create_competing_pools},
+      {"volume_limit", kVolumeLimit, limit_volume},
   };
 }
 

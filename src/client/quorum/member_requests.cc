@@ -53,6 +53,9 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
   if (probes_delay_) ownership_.get_state().gateway.router.get_delay_prober().maybe_send_probe(link);
   payload_bytes_ = std::ssize(data);
   channel.add_awaited_bytes(payload_bytes_);
+  const uint64_t byte_count =
+      header_.type == replication::FrameType::kRead ? header_.blocks.size() * kBlockBytes : data.size();
+  channel.record_sent_units(1 + byte_count / kIoUnitBytes);
   send_times_[member_index] = ownership_.get_runtime().get_time();
   send_frame(link, member_index, checksums, data);
 }

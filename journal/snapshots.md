@@ -121,7 +121,7 @@ Two bugs surfaced only after some thousand seeds:
 | A link that lacks a write quorum | Data under the same version | 5 device units with a dead replica. A new version would take 7. |
 | An exhausted allowance | Only the manager expires snapshots. | The owner needs no holds and no second way to hide a cut. |
 | Which gateways poll? | Each with an attached volume, after 0.5 s | If only volumes with snapshots polled, the first snapshot would take their shards over. |
-| A lost control block | The owner writes an empty one. | If a copy became readable later, its cuts would lack entries, and a read could take a later slot's. |
+| A lost control block | The owner writes an empty one, but not while an absent server may have it. | If a copy became readable later, its cuts would lack entries, and a read could take a later slot's. |
 
 ### Figures
 

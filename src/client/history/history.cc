@@ -17,6 +17,7 @@ using replication::kControlBlock;
 constexpr size_t kMaxConcurrentRanges = 64;
 constexpr uint64_t kMaxTrimDataBlocks = 4 * kMiB / kBlockBytes;
 constexpr size_t kMaxTrimExtentCount = 128;
+constexpr Duration kControlRepairTimeout = 5s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
@@ -174,6 +175,12 @@ Task<Status> History::load_control() {
   if (contents.ok() && !contents->data.empty()) control = ControlBlock::decode(contents->data);
   if (control.ok()) control_ = *control;
   if (!absl::IsDataLoss(control.status())) co_return control.status();
+  // An absent server may have an intact copy, and the members need time to fetch it.
+  const ShardRoute& route = ownership_->get_route();
+  const TimePoint now = ownership_->get_runtime().get_time();
+  const bool may_have_copy = route.find_unresponsive(kStallTime).any() || !route.get_config().salvage_sources().empty();
+  control_loss_time_ = may_have_copy ? TimePoint::max() : std::min(control_loss_time_, now + kControlRepairTimeout);
+  if (now < control_loss_time_) co_return control.status();
   // No write is preserved from now on, so the cuts must not return with a copy that becomes readable again.
   FEDPOOL_COVER("snapshot.control_block_lost");
   log_warning("volume_id={} has lost its snapshots in shard {}: {}", to_number(ownership_->get_state().volume_id),

@@ -103,6 +103,7 @@ class History {
   BlockSet preserved_blocks_;  // Some of those for which a later write needs no entry, until the cuts change.
   IntrusiveList<Turn> queue_;
   size_t exclusive_count_ = 0;
+  TimePoint control_loss_time_ = TimePoint::max();  // When an unreadable control block counts as lost.
   bool is_draining_ = false;
   Ownership::Wakeup queue_advanced_{*ownership_};
   TaskScope tasks_;

@@ -3,6 +3,7 @@
 #include "client/quorum/quorum_write.h"
 #include "client/snapshot/snapshot_tasks.h"
 #include "client/snapshot/striped_snapshot.h"
+#include "replication/lost_block.h"
 #include "simulation/runtime/planted_bug.h"
 #include "unit/client/shard_fixture.h"
 
@@ -399,6 +400,35 @@ TEST_F(SnapshotTest, LostControlBlockEndsTheSnapshotsButNotTheVolume) {
   const uint64_t snapshot_id = create_snapshot(gateway);
   write_and_pause(gateway);
   EXPECT_EQ(read_snapshot_block(add_gateway(), snapshot_id, kBlock), 2);
+}
+
+TEST_F(SnapshotTest, ControlBlockThatIsOnlyUnreachableIsKept) {
+  Gateway& writer = prepare_shard(3, 1);
+  const Extent extent{replication::kControlBlock,
+                      simulation
+                          .run_task(servers[0].instance->store->read_extents({servers[0].grant_id, volume_id},
+                                                                             replication::kControlBlock, {}, 1))
+                          ->front()
+                          .version};
+  writer.process.pause();
+  servers[2].process.pause();
+  for (const size_t index : {0, 1}) {
+    const store::ObjectId object_id{servers[index].grant_id, volume_id};
+    const Buffer marker = replication::make_lost_block_marker(object_id);
+    ASSERT_OK(
+        simulation.run_task(servers[index].instance->store->write_blocks({.object_id = object_id,
+                                                                          .blocks = extent.blocks,
+                                                                          .version = extent.version,
+                                                                          .data = marker,
+                                                                          .checksums = compute_block_checksums(marker),
+                                                                          .is_repair = true})));
+  }
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  simulation.advance_time(1min);
+  servers[2].process.resume();
+  simulation.advance_time(10s);
+  EXPECT_EQ(read_snapshot_block(gateway, 1, kBlock), 1);
 }
 
 TEST_F(SnapshotTest, LongTrimRetainsLittleAtATime) {

@@ -112,7 +112,7 @@ bool QuorumWrite::handle_timeout() {
   if (route_.has_timed_out(options_.deadline, goal_ == Goal::kWriteQuorum)) return finish_write(make_timeout_error());
   requests_.duplicate_requests(timer_.advance(requests_.get_pending()), checksums_, data_);
   if (ownership_.get_state().locator.is_stalled(timer_.get_elapsed_time()) && is_write_quorum_delayed()) {
-    ownership_.get_state().locator.handle_stalled_write(requests_.get_failed());
+    ownership_.get_state().locator.handle_stalled_write(requests_.get_failed(), timer_.get_elapsed_time());
   }
   requests_.reset_members(requests_.get_failed() | requests_.get_deferred());
   if (record_syncs_) record_syncs_->reset_members(record_syncs_->get_failed());
@@ -207,7 +207,7 @@ void QuorumWrite::send_requests(MemberSet late) {
 
 bool QuorumWrite::is_write_quorum_delayed() const {
   const MemberSet unavailable = requests_.get_failed() | route_.find_unresponsive(kStallTime);
-  return timer_.get_elapsed_time() >= kMaxReadDelay ||
+  return timer_.get_elapsed_time() >= route_.get_round_trip().extend_delay(kMaxReadDelay, rpc::kHedgeRoundTripCount) ||
          !route_.is_write_quorum(requests_.get_succeeded() | ~unavailable);
 }
 

@@ -110,7 +110,11 @@ Task<Status> SlotWriter::link_run(std::span<const Location> run, Target target) 
   FEDPOOL_COVER("snapshot.link_needs_data");
   // A link may replace its own sources.
   const Version first_skipped = std::min(target.cut, write.get_version());
-  Result<BlockContents> contents = co_await read_blocks_(whole.get_addresses(), QuorumRead::Mode::kData, first_skipped);
+  // Giving up would end the epoch, and with it the reads of the tenant. Each attempt waits for the absent holders.
+  Result<BlockContents> contents;
+  do {
+    contents = co_await read_blocks_(whole.get_addresses(), QuorumRead::Mode::kData, first_skipped);
+  } while (absl::IsUnavailable(contents.status()) && !ownership_.has_ended());
   if (contents.ok() && has_versions(contents->extents, run))
     co_return co_await write.send_data(std::move(contents->data));
   // The version of the link must never have other contents, so later ones replace it.

@@ -17,7 +17,10 @@ constexpr size_t kMaxConcurrentCleanups = 16;
 // snapshots finish between two changes of the control block.
 constexpr int kPauseFactor = 3;
 constexpr Duration kMaxPause = 1s;
-constexpr Duration kCleanupRetryDelay = 20ms;
+// Each attempt may take the shard from a gateway, whose settlement needs time.
+constexpr Duration kMinRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 10s;
+constexpr int kFailedStepPauseFactor = 8;
 
 // One volume within one shard.
 struct TaskPart {
@@ -106,8 +109,11 @@ Task<Status> clean_part(Runtime& runtime, const TaskPart& part) {
     if (is_complete.ok() ? *is_complete : !may_succeed_later) co_return is_complete.status();
     if (!is_complete.ok() && runtime.get_time() >= deadline) co_return is_complete.status();
     if (is_complete.ok()) deadline = part.volume.get_request_deadline();
-    const Duration pause = std::min(kMaxPause, kPauseFactor * (runtime.get_time() - start_time));
-    co_await sleep_for(runtime, is_complete.ok() ? pause : kCleanupRetryDelay);
+    const Duration elapsed_time = runtime.get_time() - start_time;
+    const Duration pause = std::min(kMaxPause, kPauseFactor * elapsed_time);
+    co_await sleep_for(
+        runtime,
+        is_complete.ok() ? pause : std::clamp(kFailedStepPauseFactor * elapsed_time, kMinRetryDelay, kMaxRetryDelay));
   }
 }
 

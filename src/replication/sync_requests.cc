@@ -9,6 +9,7 @@
 #include "replication/owner_requests.h"
 #include "replication/wire.h"
 #include "rpc/link_shaper.h"
+#include "runtime/timeout.h"
 
 namespace fedpool::replication {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 constexpr Duration kListTimeout = 2s;
 // Includes the wait in the source's repair queue.
 constexpr Duration kFetchTimeout = 5s;
+// Reads whose callers have timed out would otherwise stay queued, until every read of a slow source is too late.
+constexpr Duration kFetchReadTimeout = 4s;
 constexpr Duration kUrgentLinkDelay = 100ms;
 
 Status check_range(const Member& member, const proto::SyncRange& range, uint64_t max_block_count,
@@ -68,6 +71,10 @@ Task<bool> has_extent(Member& member, VolumeId volume_id, Extent expected) {
     if (stored.version >= expected.version) block_count += stored.blocks.size();
   }
   co_return block_count == expected.blocks.size();
+}
+
+Duration extend_timeout(rpc::Endpoint& endpoint, Duration timeout) {
+  return endpoint.get_round_trip().extend_delay(timeout, rpc::kTimeoutRoundTripCount);
 }
 
 }  // namespace
@@ -159,8 +166,11 @@ Task<Result<rpc::WithAttachedData<proto::FetchBlocksRequest::Response>>> serve_f
   co_await member.get_context().sync_steps.admit_work(
       estimate_transfer_cpu_time(range.end_block() - range.begin_block()));
   const Result<store::BlockData> data =
-      co_await member.read_blocks(shaper::IoClass::kRepair, VolumeId{range.volume_id()},
-                                  {range.begin_block(), range.end_block()}, get_first_skipped(range));
+      (co_await run_with_timeout(
+           member.get_context().runtime, kFetchReadTimeout,
+           member.read_blocks(shaper::IoClass::kRepair, VolumeId{range.volume_id()},
+                              {range.begin_block(), range.end_block()}, get_first_skipped(range))))
+          .value_or(absl::DeadlineExceededError("the source's device has too many repair reads"));
   if (!data.ok()) co_return data.status();
   co_await member.get_context().shaper.get_send_pacer().wait_for_turn(
       {std::move(link), data->data.size(), member.get_shaped_store().is_repair_urgent(), send_deadline});
@@ -208,7 +218,7 @@ Task<Result<proto::StartSyncRequest::Response>> PeerMembers::start_sync(size_t m
   attach_resumptions(request, resumptions);
   request.set_grant_id(quorum_->get_members()[member_index]->grant_id());
   *request.mutable_config() = quorum_->get_config();
-  return endpoint_.call(get_address(member_index), request, kListTimeout);
+  return endpoint_.call(get_address(member_index), request, extend_timeout(endpoint_, kListTimeout));
 }
 
 Task<Result<ExtentListing>> PeerMembers::list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks,
@@ -217,7 +227,8 @@ Task<Result<ExtentListing>> PeerMembers::list_extents(size_t member_index, Volum
   *request.mutable_range() = make_range(member_index, volume_id, blocks);
   request.set_digest(digest);
   if (commit_state.has_aborted_writes()) *request.mutable_commit_state() = commit_state.to_message();
-  const auto response = co_await endpoint_.call(get_address(member_index), request, kListTimeout);
+  const auto response =
+      co_await endpoint_.call(get_address(member_index), request, extend_timeout(endpoint_, kListTimeout));
   if (!response.ok()) co_return response.status();
   std::optional<ExtentList> extents = decode_extents(to_bytes(response->extents()));
   if (!extents || (response->has_too_many_extents() && blocks.size() <= kMaxListedExtents)) {
@@ -233,7 +244,7 @@ Task<Result<proto::ConfirmExtentsRequest::Response>> PeerMembers::confirm_extent
   proto::ConfirmExtentsRequest request;
   *request.mutable_range() = make_range(member_index, volume_id, kAllBlocks);
   request.set_extents(encode_extents(extents));
-  return endpoint_.call(get_address(member_index), request, kListTimeout);
+  return endpoint_.call(get_address(member_index), request, extend_timeout(endpoint_, kListTimeout));
 }
 
 Task<Result<store::BlockData>> PeerMembers::fetch_blocks(Member& receiver, size_t member_index, VolumeId volume_id,
@@ -247,7 +258,8 @@ Task<Result<store::BlockData>> PeerMembers::fetch_blocks(Member& receiver, size_
     co_await host_link->incoming.wait_for_turn(get_link_deadline(receiver, rpc::LinkShaper::kBackground));
     host_link->incoming.record_frame(blocks.size() * kBlockBytes);
   }
-  const auto response = co_await endpoint_.call_for_data(get_address(member_index), request, kFetchTimeout);
+  const auto response =
+      co_await endpoint_.call_for_data(get_address(member_index), request, extend_timeout(endpoint_, kFetchTimeout));
   if (!response.ok()) co_return response.status();
   const std::optional<ExtentList> extents = decode_extents(to_bytes(response->message.extents()));
   store::BlockData data{extents.value_or(ExtentList()), response->attached_data,

@@ -10,6 +10,7 @@ from history.checks import VIOLATION_EXIT_CODE, apply_recovery_assumption, read_
 from history.cluster import make_scenario, run_deployment
 from history.recorder import MALFORMED_VALUE, RecordingClient, decode_sectors, encode_sector
 from history.schedule import requires_root
+from history.snapshots import ChangeList, Snapshot, find_unlisted_changes, make_snapshot_reads
 from history.workload import DENSE_MIB, Workload
 
 KINDS = {"r": "read", "w": "write", "i": "indeterminate_write"}
@@ -35,7 +36,8 @@ HISTORIES = {
 def parse_operation(text: str) -> JsonObject:
     kind, *numbers, values = text.split()
     fields = dict(zip(["start_time", "end_time", "first_sector"], map(int, numbers), strict=True))
-    return {"kind": KINDS[kind], "values": list(map(int, values)), **fields}
+    command = "read" if kind == "r" else "write"
+    return {"kind": KINDS[kind], "command": command, "values": list(map(int, values)), **fields}
 
 
 def get_exit_code(binary: Path, directory: Path, records: list[JsonObject]) -> int:
@@ -56,6 +58,30 @@ def test_recovery_excuses_only_reads_of_unacknowledged_writes(binary: Path, tmp_
     for read, expected_code in {"r 15 16 7 11": 0, "r 15 16 7 10": VIOLATION_EXIT_CODE}.items():
         records = list(map(parse_operation, [*prefix.split(","), read]))
         assert get_exit_code(binary, tmp_path, apply_recovery_assumption(records, [range(10, 20)])) == expected_code
+
+
+@pytest.mark.parametrize(
+    ("data_value", "log_value", "is_valid"),
+    [(2, 0, True), (3, 0, True), (3, 4, True), (0, 0, False), (2, 4, False), (5, 4, False)],
+)
+def test_snapshot_of_two_volumes_must_have_one_instant(
+    binary: Path, tmp_path: Path, data_value: int, log_value: int, is_valid: bool
+) -> None:
+    histories = {"data": "w 1 2 0 2, w 11 12 0 3, w 21 22 0 5", "log": "w 13 14 0 4"}
+    records = {name: list(map(parse_operation, text.split(","))) for name, text in histories.items()}
+    values = {"data": data_value, "log": log_value}
+    snapshots = [Snapshot(name, "first", 10, 20, values={0: [value]}) for name, value in values.items()]
+    reads = make_snapshot_reads(snapshots, [*records["data"], *records["log"]])
+    exit_codes = {get_exit_code(binary, tmp_path, [*records[name], *reads[name]]) for name in histories}
+    assert max(exit_codes) == (0 if is_valid else VIOLATION_EXIT_CODE)
+
+
+def test_change_list_must_have_each_different_or_written_block() -> None:
+    base = Snapshot("disk", "old", 1, 2, values={0: [2] * 32})
+    snapshot = Snapshot("disk", "new", 8, 9, values={0: [3, *[2] * 31]})
+    writes = list(map(parse_operation, ["w 3 4 8 2", "w 1 4 16 2", "w 7 9 24 2"]))
+    assert find_unlisted_changes(ChangeList(base, snapshot, [range(4)]), writes) == [0, 1]
+    assert find_unlisted_changes(ChangeList(base, snapshot, [range(2, 4)]), writes) == []
 
 
 def test_misplaced_and_damaged_sectors_are_malformed() -> None:

@@ -11,11 +11,12 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
 import pytest
 
+from harness.load import make_nbd_uri
 from harness.waiting import wait_until
 from history import recorder
 from history.checks import count_outcomes, read_records, run_checker
@@ -23,6 +24,7 @@ from history.cluster import HistoryDeployment, make_scenario, run_deployment
 from history.faults import Impact
 from history.recorder import RecordingClient
 from history.schedule import FIRST_SEED, apply_faults, requires_root, shuffle_fault_names
+from history.snapshots import SnapshotRecorder
 from history.workload import COMMAND_WEIGHTS, DENSE_MIB, DENSE_SECTORS, Request
 
 SPARSE_MIB_PER_FAULT = 3
@@ -31,6 +33,9 @@ PROBE_STRIDE_SECTORS = 120
 REFUSAL_DURATION_S = 2
 # The rack count, and the copy count of each pool.
 TOPOLOGIES = [(6, (2, 3, 5)), (3, (2, 3)), (7, (3, 5))]
+# The rack count, and the copy count of the only pool.
+SNAPSHOT_TOPOLOGIES = [(4, 3), (3, 2), (3, 3), (6, 5)]
+SNAPSHOT_PART_COUNT = 4
 SEED_COUNT = int(os.environ.get("FEDPOOL_SEED_COUNT", "0"))
 FULL_POOL_MIB = 96
 FULL_DISK_FAULTS = ["kill_all_processes", "kill_manager", "fail_rack", "roll_back_disk", "overlap_faults"]
@@ -48,22 +53,26 @@ def list_runs() -> Iterator[object]:
 
 
 class RecordedVolume:
-    def __init__(self, deployment: HistoryDeployment, pool_name: str) -> None:
+    def __init__(self, deployment: HistoryDeployment, pool_name: str, has_snapshots: bool) -> None:
         self._deployment = deployment
         self._pool_name = pool_name
         self._copy_count = deployment.scenario.pools[pool_name].copies
         self._history = deployment.directory / f"{pool_name}.jsonl"
         # The periods with fewer racks than copies.
         self._rack_shortages: list[range] = []
+        self._snapshots = None
+        if has_snapshots:
+            self._snapshots = SnapshotRecorder(deployment.cli, pool_name, {"disk": self._history}, self._list_uris)
 
     @contextmanager
     def record_load(self) -> Iterator[None]:
-        uris = [gateway.make_uri(self._pool_name) for gateway in self._deployment.gateways]
+        uris = self._list_uris(f"{self._pool_name}/disk")
         command = [sys.executable, "-m", recorder.__name__, str(self._history), *uris]
         with subprocess.Popen(command, env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}) as process:
             try:
                 wait_until(lambda: self._count_clients() == len(uris) * len(recorder.ROLES), "every client's request")
-                yield
+                with self._snapshots.record_load() if self._snapshots else nullcontext():
+                    yield
                 process.terminate()
                 assert process.wait(timeout=120) == 0
             finally:
@@ -94,6 +103,7 @@ class RecordedVolume:
             self._rack_shortages.append(range(start_time, time.monotonic_ns()))
 
     def check_history(self) -> None:
+        snapshot_failures = self._snapshots.finish_histories() if self._snapshots else []
         records = read_records(self._history)
         outcomes = count_outcomes(records)
         print(self._pool_name, dict(sorted(outcomes.items())), f"rack_shortage_count={len(self._rack_shortages)}")
@@ -104,6 +114,10 @@ class RecordedVolume:
                 write["start_time"] in period and write["end_time"] in period for period in self._rack_shortages
             ), f"{self._pool_name} acknowledged a write with fewer racks than copies: {write}"
         assert all(outcomes[f"{command} ok"] > 0 for command in COMMAND_WEIGHTS)
+        assert not snapshot_failures, snapshot_failures[:20]
+
+    def _list_uris(self, export_name: str) -> list[str]:
+        return [make_nbd_uri(gateway.socket_path, export_name) for gateway in self._deployment.gateways]
 
     def _count_clients(self) -> int:
         text = self._history.read_text() if self._history.exists() else ""
@@ -117,6 +131,9 @@ class RecordedVolume:
                 writes = [Request("write", range(sector, sector + 1)) for sector in sectors]
                 errors = client.read_volume(len(DENSE_SECTORS)) | client.complete_requests(writes)
                 assert not errors, f"{self._pool_name} is unavailable on {gateway.name}: {errors}"
+                if self._snapshots:
+                    snapshot_errors = self._snapshots.probe_snapshots(self._deployment.gateways.index(gateway))
+                    assert not snapshot_errors, f"on {gateway.name}: {snapshot_errors}"
 
     def _wait_for_state(self, impact: Impact, states: set[str]) -> None:
         servers = [server for server in self._deployment.servers.values() if server not in impact.servers]
@@ -129,10 +146,10 @@ class RecordedVolume:
         wait_until(has_expected_state, f"{self._pool_name} to be {' or '.join(states)}", timeout_s=60)
 
 
-def check_histories(deployment: HistoryDeployment, fault_names: list[str]) -> None:
+def check_histories(deployment: HistoryDeployment, fault_names: list[str], has_snapshots: bool = False) -> None:
     print(f"logs and histories: {deployment.directory}")
     with ThreadPoolExecutor() as executor, ExitStack() as loads:
-        volumes = [RecordedVolume(deployment, name) for name in deployment.scenario.pools]
+        volumes = [RecordedVolume(deployment, name, has_snapshots) for name in deployment.scenario.pools]
         for volume in volumes:
             # Safety is checked even after a failed check of availability.
             loads.callback(volume.check_history)
@@ -164,6 +181,19 @@ def test_history(
     scenario = make_scenario(seed, rack_count, copy_counts, DENSE_MIB + SPARSE_MIB_PER_FAULT * len(fault_names))
     with run_deployment(scenario, binary, tmp_path) as deployment:
         check_histories(deployment, fault_names)
+
+
+@requires_root
+@pytest.mark.slow
+@pytest.mark.parametrize("part_index", range(SNAPSHOT_PART_COUNT))
+def test_history_with_snapshots(binary: Path, tmp_path: Path, part_index: int) -> None:
+    """The parts divide the faults, and every second one has log devices."""
+    rack_count, copy_count = SNAPSHOT_TOPOLOGIES[(FIRST_SEED + part_index) % len(SNAPSHOT_TOPOLOGIES)]
+    scenario = make_scenario(FIRST_SEED, rack_count, [copy_count], 2 * DENSE_MIB)
+    scenario = dataclasses.replace(scenario, log_devices=part_index % 2 == 1)
+    with run_deployment(scenario, binary, tmp_path) as deployment:
+        fault_names = shuffle_fault_names(FIRST_SEED)[part_index::SNAPSHOT_PART_COUNT]
+        check_histories(deployment, fault_names, has_snapshots=True)
 
 
 @requires_root

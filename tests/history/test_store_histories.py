@@ -18,6 +18,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.blocks import MIB
 from harness.cli import CommandError
 from harness.endpoints import issue_tls_credential
 from harness.fleet import Fleet, copy_directory, run_fleet
@@ -30,7 +31,13 @@ from integration.faulty_file import tear_writes
 
 PREVIOUS_RELEASE = "0.4.1"
 # By the name of a volume: its workload.
-WORKLOAD_NAMES = {"aged": "uniform", "sectors": "sectors", "unaligned": "sectors", "guest": "disjoint"}
+WORKLOAD_NAMES = {
+    "aged": "uniform",
+    "sectors": "sectors",
+    "unaligned": "sectors",
+    "guest": "disjoint",
+    "growing": "uniform",
+}
 DEFRAGMENTATION_DELAY_S = 30
 MAX_CHANGING_VOLUME_COUNT = 12
 CRASH_FAULTS = ["kill_servers_repeatedly", "tear_writes_in_power_loss", "power_cycle_site"]
@@ -48,6 +55,7 @@ class StoreTopology(Topology):
     is_upgraded: bool = False
     has_changing_volumes: bool = False
     disk_iops: int | None = None
+    has_log_devices: bool = False
 
 
 TOPOLOGIES = {
@@ -65,6 +73,10 @@ TOPOLOGIES = {
     "sold_out_clients": StoreTopology(3, 1, [3], CLIENT_FAULTS, disk_mib=96, is_sold_out=True, disk_iops=4000),
     "upgraded": StoreTopology(
         4, 1, [3], [*CRASH_FAULTS, "isolate_rack"], disk_mib=128, is_sold_out=True, is_upgraded=True
+    ),
+    "one_copy_log": StoreTopology(2, 1, [1], CRASH_FAULTS, disk_mib=96, is_sold_out=True, has_log_devices=True),
+    "sold_out_log": StoreTopology(
+        3, 1, [3], [*CRASH_FAULTS, "erase_disk"], disk_mib=48, is_sold_out=True, has_log_devices=True
     ),
     "sectors": StoreTopology(4, 1, [3], CLIENT_FAULTS, volume_names=("sectors", "unaligned")),
     "guest": StoreTopology(4, 1, [3], CLIENT_FAULTS, volume_names=("guest",)),
@@ -95,6 +107,7 @@ class StoreSchedule(Schedule):
             for index in range(topology.servers_per_rack):
                 node = fleet.define_server(f"{rack}s{index}", rack, host)
                 node.flags["host"] = f"host-{rack}" if topology.servers_per_rack > 1 else None
+                self.add_log_device(node.name)
         fleet.start_cluster()
         fleet.set_join_addresses(*fleet.list_server_names())
         for name in (GATEWAYS[1], PAUSED_GATEWAY):
@@ -104,6 +117,11 @@ class StoreSchedule(Schedule):
         self.create_volumes(self.create_largest_pool())
         issue_tls_credential(fleet, self.pool_name)
         fleet.wait_for_healthy_pool(self.pool_name)
+
+    def add_log_device(self, name: str) -> None:
+        """The smallest log device overflows, so that commits use both devices."""
+        if self.topology.has_log_devices:
+            self.fleet.add_log_device(name, self.random.choice([1, 4]) * MIB)
 
     def create_largest_pool(self) -> int:
         """Return its capacity in MiB."""
@@ -139,6 +157,9 @@ class StoreSchedule(Schedule):
         address = f"{self.pool_name}+host@{self.fleet.nodes[gateway_name].host.address}:{NBD_PORT}"
         return f"nbds://{address}/{export_name}?tls-psk-file={self.fleet.directory / 'keys.psk'}"
 
+    def list_uris(self, export_name: str) -> list[str]:
+        return [self.fleet.get_uri(export_name), self.make_tls_uri(export_name, GATEWAYS[1])]
+
     def list_paused_uris(self, export_name: str) -> list[str]:
         uris = [self.fleet.get_uri(export_name, PAUSED_GATEWAY), self.make_tls_uri(export_name, PAUSED_GATEWAY)]
         has_guest = "guest" in self.topology.volume_names
@@ -154,8 +175,7 @@ class StoreSchedule(Schedule):
 
     def start_loads(self, loads: ExitStack) -> None:
         for name in self.topology.volume_names:
-            export_name = f"{self.pool_name}/{name}"
-            uris = [self.fleet.get_uri(export_name), self.make_tls_uri(export_name, GATEWAYS[1])]
+            uris = self.list_uris(f"{self.pool_name}/{name}")
             if name == "guest":
                 uris[0] = f"{VHOST_SCHEME}{self.get_vhost_path(name)}"
             flags = [f"--workload={WORKLOAD_NAMES[name]}", *["--unaligned"] * (name == "unaligned")]
@@ -274,7 +294,10 @@ class StoreSchedule(Schedule):
         self.fleet.kill_processes(*names)
         with ExitStack() as mounts:
             for name in names:
-                mounts.enter_context(tear_writes(self.fleet.get_device_path(name), marker_path.exists))
+                for path in filter(
+                    None, [self.fleet.get_device_path(name), self.fleet.nodes[name].flags.get("log_device")]
+                ):
+                    mounts.enter_context(tear_writes(path, marker_path.exists))
             self.fleet.start_processes(*names)
             time.sleep(uptime_s)
             marker_path.touch()
@@ -292,6 +315,7 @@ class StoreSchedule(Schedule):
     def erase_disk(self) -> None:
         ((name, *_),) = self.draw_racks(1)
         self.fleet.destroy_disks(name)
+        self.add_log_device(name)
         self.fleet.start_processes(name)
 
     def end_gateways_repeatedly(self) -> None:

@@ -12,7 +12,7 @@ from harness.fleet import Fleet, run_fleet
 from history.host_schedule import GATEWAYS, run_thread
 from history.schedule import FIRST_SEED, requires_root
 from history.snapshots import SnapshotRecorder
-from history.test_host_histories import RECOVERY_FAULTS, REBOOT_FAULTS
+from history.test_host_histories import REBOOT_FAULTS, RECOVERY_FAULTS
 from history.test_store_histories import CLIENT_FAULTS, CRASH_FAULTS, HOST_FAULTS, StoreSchedule, StoreTopology
 from history.workload import DENSE_MIB, SECTORS_PER_MIB, Request, UniformWorkload
 

@@ -10,6 +10,8 @@ namespace fedpool::client {
 namespace {
 
 constexpr Duration kMinWriteTimeout = 5s;
+// A paced write within the budget follows the writes that have a latency target, and precedes repair.
+constexpr Duration kPacedLinkDelay = 100ms;
 
 }  // namespace
 
@@ -51,8 +53,12 @@ std::optional<Task<>> Admission::run_stage() {
       }
       [[fallthrough]];
     case Stage::kBulkWindow:
+      stage_ = Stage::kCongestionWindow;
+      if ((request_.is_large || ticket_->is_paced) && !is_blocked()) return wait_for_bulk_window();
+      [[fallthrough]];
+    case Stage::kCongestionWindow:
       stage_ = Stage::kLink;
-      if ((request_.is_large || ticket_->is_above_budget) && !is_blocked()) return wait_for_bulk_window();
+      if (pool_.get_congestion_window().is_active() && !permit_ && !is_blocked()) return wait_for_congestion_window();
       [[fallthrough]];
     case Stage::kLink:
       stage_ = Stage::kDeadline;
@@ -102,6 +108,11 @@ Task<> Admission::wait_for_bulk_window() {
   }
 }
 
+Task<> Admission::wait_for_congestion_window() {
+  const traffic::StageScope scope(&trace_, traffic::Stage::kLink);
+  congestion_permit_ = co_await pool_.get_congestion_window().acquire_permit();
+}
+
 // A request above the declared size gets more time, so that its pieces do not displace those of smaller requests.
 TimePoint Admission::get_link_deadline() const {
   if (ticket_->is_above_budget) return rpc::LinkShaper::kBackground;
@@ -109,7 +120,7 @@ TimePoint Admission::get_link_deadline() const {
   const uint64_t size_factor = request_.is_large ? divide_rounding_up(request_.pending.payload_bytes,
                                                                       shaper::get_request_bytes(target.request_bytes()))
                                                  : 1;
-  return request_.pending.start_time +
+  return (ticket_->is_paced ? get_time() + kPacedLinkDelay : request_.pending.start_time) +
          from_seconds(1e-6 * static_cast<double>(target.p99_us()) * static_cast<double>(size_factor));
 }
 
@@ -137,6 +148,7 @@ void Admission::choose_deadline() {
   }
   options_.deadline = now + timeout_;
   options_.is_above_budget = ticket_->is_above_budget;
+  options_.is_paced = ticket_->is_paced;
   options_.is_above_rate = !request_.pending.is_within_budget();
 }
 
@@ -144,6 +156,7 @@ void Admission::release_queues() {
   request_.pending.budget.refund_ticket(*std::move(ticket_));
   ticket_.reset();
   permit_.reset();
+  congestion_permit_.reset();
 }
 
 Task<std::unique_ptr<BulkWindow::Permit>> acquire_read_permit(PoolSession& pool, const ShardSession* session,

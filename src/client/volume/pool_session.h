@@ -6,6 +6,7 @@
 #include "client/transport/shard_locator.h"
 #include "client/volume.h"
 #include "client/volume/bulk_window.h"
+#include "client/volume/congestion_window.h"
 #include "traffic/pool_traffic.h"
 
 namespace fedpool::client {
@@ -39,12 +40,17 @@ class PoolSession {
   // Returns the layout without its shards and volumes.
   [[nodiscard]] const proto::PoolLayout& get_layout() const { return layout_; }
   [[nodiscard]] Runtime& get_runtime() const { return context_.gateway.runtime; }
+  [[nodiscard]] rpc::Endpoint& get_endpoint() const { return context_.gateway.endpoint; }
+  // Whether the latest refresh of the layout has not found the pool.
+  [[nodiscard]] bool is_unlisted() const { return context_.is_unlisted; }
+  void request_layout() const { context_.request_layout(); }
   // A layout from the members lacks the shards of which none was reachable.
   Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
   traffic::PoolTraffic& get_traffic() { return traffic_; }
   // A shard stalled then, and no write of any volume has succeeded since its detection.
   std::optional<TimePoint>& get_write_outage_time() { return write_outage_time_; }
   BulkWindow& get_bulk_window(bool is_write) { return is_write ? write_window_ : read_window_; }
+  CongestionWindow& get_congestion_window() { return congestion_window_; }
   [[nodiscard]] rpc::HostLink* get_host_link() const { return context_.gateway.router.get_host_link(); }
   traffic::TrafficReporter& get_reporter() { return traffic_.get_reporter(); }
 
@@ -72,6 +78,7 @@ class PoolSession {
   // Reads and writes load opposite directions of a link.
   BulkWindow read_window_{get_runtime()};
   BulkWindow write_window_{get_runtime()};
+  CongestionWindow congestion_window_{get_runtime(), context_.gateway.endpoint.get_round_trip()};
   Address manager_address_;
   Address relay_address_;               // The last server that has named the manager or relayed a report.
   Throttle late_server_search_{500ms};  // It visits every shard, and each attachment causes a report.

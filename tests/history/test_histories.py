@@ -192,10 +192,9 @@ def test_history_with_snapshots(binary: Path, tmp_path: Path, part_index: int) -
     scenario = make_scenario(FIRST_SEED, rack_count, [copy_count], 2 * DENSE_MIB)
     scenario = dataclasses.replace(scenario, log_devices=part_index % 2 == 1)
     with run_deployment(scenario, binary, tmp_path) as deployment:
-        fault_names = shuffle_fault_names(FIRST_SEED)[part_index::SNAPSHOT_PART_COUNT]
-        # In these small fleets, a recovery would wait for the removal of each disk that an earlier fault has erased.
-        fault_names.sort(key=lambda name: not name.endswith("all_but_one_copy"))
-        check_histories(deployment, fault_names, has_snapshots=True)
+        # check_impact does not model a recovery from a minority. test_snapshot_histories.py has those.
+        fault_names = [name for name in shuffle_fault_names(FIRST_SEED) if not name.endswith("all_but_one_copy")]
+        check_histories(deployment, fault_names[part_index::SNAPSHOT_PART_COUNT], has_snapshots=True)
 
 
 @requires_root

@@ -24,7 +24,9 @@ TOPOLOGIES = {
     "reboots": StoreTopology(
         4, 1, [3], [*REBOOT_FAULTS, "overlap_reboots"], volume_names=VOLUME_NAMES, has_log_devices=True
     ),
-    "recovery": StoreTopology(5, 1, [3], RECOVERY_FAULTS, volume_names=VOLUME_NAMES),
+    "recovery5": StoreTopology(5, 1, [3], RECOVERY_FAULTS, volume_names=VOLUME_NAMES),
+    "recovery3": StoreTopology(3, 2, [3], RECOVERY_FAULTS, volume_names=VOLUME_NAMES),
+    "recovery6": StoreTopology(6, 1, [5], RECOVERY_FAULTS, volume_names=VOLUME_NAMES),
     "one_copy": StoreTopology(2, 1, [1], CRASH_FAULTS, volume_names=VOLUME_NAMES),
     "one_copy_log": StoreTopology(2, 1, [1], CRASH_FAULTS, volume_names=VOLUME_NAMES, has_log_devices=True),
 }

@@ -163,3 +163,24 @@ As a control, the FUSE file acknowledged the last 100 ms of writes without stori
 | A recorder did not end, three times. | The harness. The host of its gateway had lost power, and its TCP socket had no keepalive; the second time, during the handshake. The third time, the first probe probably met another power loss, and the next was due after 75 s. |
 | A sold-out disk of 148 MiB was rebuilt at 0.55 to 0.9 MiB/s, so `sold_out` timed out in 6 of 7 runs: with 0.4.1, with the old and the new store, and at a raised priority. `sold_out_small` passes. | Not confirmed; no run had idle processors, and the load exceeds the pool's IOPS. By reading: repair backs off while pings queue for more than 0.5 ms, also if the pool's target is 60 s. |
 | `recovery3` and `recovery6` rejected the plan of `cluster recover`. No write was lost. | If a majority of the copies is lost, the plan now warns of a loss "if it was moved, or its copies were lowered". The survivors [cannot know that](../docs/internals/recovery.md#the-lost-servers-may-have-moved-the-shard), so the check now rejects only the unconditional warning. |
+
+## Snapshots, log devices and exclusive volumes
+
+A model that had written none of the product extended the checks. The load average was 60 to 140.
+
+| Question | Options | Choice |
+|---|---|---|
+| Does a snapshot have one instant? | One writer that waits for each write gives an exact prefix, but no takeovers and no concurrent writes. | The snapshot is a read in the ordinary history, which starts with the latest write that any of its volumes contains. |
+| Which reads of a snapshot must succeed? | Excusing the errors of deleted snapshots and bases needs a rule for each. | Deletions wait for a probe, so each of its errors is a failure. Other reads overlap deletions, and must be right if they succeed. |
+| Does `volume release` fence? | Acknowledgments alone miss a write that takes effect late. | The released gateway's writes in flight end at the release, and its later ones are dropped, so reading one is a violation. |
+
+As a control, `cut_shard_by_shard`, `merge_overwrites_entry` and `preserve_zeros_as_hole` were enabled in a real binary. Each failed its first run of 20 s:
+as a history that is not linearizable, as a changed snapshot, and as an unreadable one.
+
+| Failure | Cause |
+|---|---|
+| Seed 7106 of `test_history_with_snapshots[3]` does not recover within 120 s. **Open.** | The gateways lost one of three racks, and a pool with two copies moved off it as late. It then avoids that rack for 10 minutes, also for its standbys, so it warns that one more failure could block its reads. The fault lasted 98 s, because the probes read every snapshot. With one of two replicas cut off, the first read of a snapshot on a connection takes 2.2 s, and that of its volume 23 ms. |
+| `remove_all_but_one_copy` on four racks waited for the removal of two disks that earlier faults had erased. | A [known limit](../docs/guarantees.md#known-limits). The recovery succeeded after `server remove` with their IDs. |
+| The same fault on six racks with five copies expected an unavailable pool after its recovery. | The check, which assumes that the survivors are a majority. Snapshots now meet recoveries in the schedules of `test_host_histories.py`, which require reads and a pool that is not healthy. |
+
+Twice in several hundred commands, `snapshot create` failed because gateways kept taking the volume from each other.

@@ -179,7 +179,7 @@ as a history that is not linearizable, as a changed snapshot, and as an unreadab
 
 | Failure | Cause |
 |---|---|
-| Seed 7106 of `test_history_with_snapshots[3]` does not recover within 120 s. **Open.** | The gateways lost one of three racks, and a pool with two copies moved off it as late. It then avoids that rack for 10 minutes, also for its standbys, so it warns that one more failure could block its reads. The fault lasted 98 s, because the probes read every snapshot. With one of two replicas cut off, the first read of a snapshot on a connection takes 2.2 s, and that of its volume 23 ms. |
+| Seeds 7106 and 7108 of `test_history_with_snapshots` (parts 3 and 1) do not recover within 120 s. **Open.** | The gateways lost one of three racks, and a pool with two copies moved off it as late. It then avoids that rack for 10 minutes, also for its standbys, so it warns that one more failure could block its reads. The fault lasted 98 s, because the probes read every snapshot. With one of two replicas cut off, the first read of a snapshot on a connection takes 2.2 s, and that of its volume 23 ms. |
 | `remove_all_but_one_copy` on four racks waited for the removal of two disks that earlier faults had erased. | A [known limit](../docs/guarantees.md#known-limits). The recovery succeeded after `server remove` with their IDs. |
 | The same fault on six racks with five copies expected an unavailable pool after its recovery. | The check, which assumes that the survivors are a majority. Snapshots now meet recoveries in the schedules of `test_host_histories.py`, which require reads and a pool that is not healthy. |
 

@@ -34,7 +34,7 @@ REFUSAL_DURATION_S = 2
 # The rack count, and the copy count of each pool.
 TOPOLOGIES = [(6, (2, 3, 5)), (3, (2, 3)), (7, (3, 5))]
 # The rack count, and the copy count of the only pool.
-SNAPSHOT_TOPOLOGIES = [(4, 3), (3, 2), (3, 3), (6, 5)]
+SNAPSHOT_TOPOLOGIES = [(4, 3), (3, 2), (3, 3), (6, 4)]
 SNAPSHOT_PART_COUNT = 4
 SEED_COUNT = int(os.environ.get("FEDPOOL_SEED_COUNT", "0"))
 FULL_POOL_MIB = 96

@@ -54,6 +54,8 @@ the other writes. The existing mark for a debt of 100 ms would not do: random ar
 | Shared budget, and paced above twice the rate | 1, 61 ms | 0, 28 ms | 1, 29 ms |
 | Also while other requests are above the budget | 1, 60 ms | 0, 48 ms | 0, 19 ms |
 
+This applies only with a declared link rate, as in those runs. Without one, `write_cost.json` missed a further window while it recovered from its overload (0.5% late instead of 0.13%).
+
 **Seed 6015 with `--nominal`.** Write-backs saturated the disks, so repair got its floor of 2%. A shard of two copies needs its standby's vote until the repair ends,
 so the standby filled up, and writes then had no quorum.
 

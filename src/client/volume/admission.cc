@@ -54,7 +54,9 @@ std::optional<Task<>> Admission::run_stage() {
       [[fallthrough]];
     case Stage::kBulkWindow:
       stage_ = Stage::kCongestionWindow;
-      if ((request_.is_large || ticket_->is_paced) && !is_blocked()) return wait_for_bulk_window();
+      // The window can also hold a request behind those that wait for a device, which only a scarce link justifies.
+      options_.is_paced = ticket_->is_above_budget || (ticket_->is_paced && pool_.get_host_link() != nullptr);
+      if ((request_.is_large || options_.is_paced) && !is_blocked()) return wait_for_bulk_window();
       [[fallthrough]];
     case Stage::kCongestionWindow:
       stage_ = Stage::kLink;
@@ -148,7 +150,6 @@ void Admission::choose_deadline() {
   }
   options_.deadline = now + timeout_;
   options_.is_above_budget = ticket_->is_above_budget;
-  options_.is_paced = ticket_->is_paced;
   options_.is_above_rate = !request_.pending.is_within_budget();
 }
 

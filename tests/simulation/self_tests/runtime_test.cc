@@ -29,6 +29,9 @@ struct SimulatedStreamTest : testing::Test {
     return simulation.run_task(client.get_network().connect("server:1", 5s));
   }
 
+  // The links outlive the streams, whose destructors send a segment.
+  SharedLink client_link{100 * kMiB};
+  SharedLink server_link{10 * kMiB};
   Simulation simulation;
   SimulatedProcess& client = simulation.add_process("client");
   SimulatedProcess& server = simulation.add_process("server");
@@ -40,8 +43,6 @@ struct SimulatedStreamTest : testing::Test {
 };
 
 TEST_F(SimulatedStreamTest, SlowerOfTwoLinksLimitsTheRate) {
-  SharedLink client_link(100 * kMiB);
-  SharedLink server_link(10 * kMiB);
   client.set_link(&client_link);
   server.set_link(&server_link);
   const TimePoint start_time = simulation.get_time();

@@ -153,7 +153,7 @@ shard into one frame is the next step, and was not tried.
 
 ### What the simulator catches
 
-Seeds catch 21 of 26 planted bugs, each within 130 seeds. Directed tests catch `release_entries_by_range`, `copy_void_version_as_final` and `trust_entry_on_majority`.
+Seeds catch 21 of 27 planted bugs, each within 130 seeds. Directed tests catch `keep_unlisted_entries`, `release_entries_by_range`, `copy_void_version_as_final` and `trust_entry_on_majority`.
 Nothing has caught `merge_without_control_write` and `prior_version_ignores_seals`. The first needs a whole merge batch between two parallel probes
 of one read. The second needs a member that misses a seal, and then receives a write of that block before any read.
 
@@ -162,6 +162,5 @@ of one read. The second needs a member that misses a seal, and then receives a w
 - **A block is overwritten while its only intact copy is on an absent server that has left the shard.** The entry is a link to a lost block marker,
   or unreadable. A salvage looks for the entry's address, which that server never had. The snapshot fails reads of that block, and the pool is
   degraded until it is deleted. About 1 in 1,000 seeds. A repair would need the marker's original address and version in the entry.
-- The entries of a lost control block stay until their slots are reused. A later resize beyond `slot_blocks` would expose them as live blocks.
 - Data that is sent for a link is charged to the members' shares, but not to the gateway's budget.
 - For clones: a tenant's trim must get the kind *zeros*, and `is_unwritten` must not skip its tombstone.

@@ -231,6 +231,12 @@ Task<Result<store::BlockData>> serve_probe(Member& member, const Request& reques
           : member.read_extents(header.volume_id, header.blocks, {}, request.first_skipped);
   Result<ExtentList> extents = co_await lookup;
   if (!extents.ok()) co_return extents.status();
+  // A probe of all remaining slots precedes their clearing. It must fail if a resize has made its first block live.
+  const LayoutRecorder& record_layout = member.get_context().record_layout;
+  if (header.blocks.end == kControlBlockIndex && record_layout && member.is_active()) {
+    FEDPOOL_CO_RETURN_IF_ERROR(
+        (co_await record_layout(member.get_config(), header.volume_id, header.blocks, /*is_zero=*/false)).status());
+  }
   co_return store::BlockData{*std::move(extents)};
 }
 

@@ -61,6 +61,20 @@ Task<Status> merge_batch(History& history, Cut predecessor, Cut hidden, uint64_t
   co_return absl::OkStatus();
 }
 
+// Returns whether no slot has an entry. Without a cut, only a lost control block leaves any. The members refuse the
+// probes if `slot_blocks` is outdated.
+Task<Result<bool>> clear_unlisted_entries(SlotWriter& writer, uint64_t slot_blocks, uint64_t& position) {
+  const BlockRange rest{std::max(slot_blocks, position), replication::kControlBlockIndex};
+  if (rest.empty() || slot_blocks == 0 || FEDPOOL_PLANTED_BUG("snapshot.keep_unlisted_entries")) co_return true;
+  const Result<Locations> entries = co_await writer.list_entries(rest, 0, QuorumRead::Mode::kAnyVersions);
+  if (!entries.ok()) co_return entries.status();
+  Result<uint64_t> end = entries->back().blocks.end;
+  if (entries->size() > 1 || entries->front().kind != EntryKind::kHole) end = co_await writer.clear_prefix(rest);
+  if (!end.ok()) co_return end.status();
+  position = *end;
+  co_return position == rest.end;
+}
+
 }  // namespace
 
 PendingCut::PendingCut(History& history)
@@ -111,6 +125,10 @@ Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& cat
   if (!control.apply_catalog(catalog.revision, catalog.snapshot_ids)) {
     const std::span<const Cut> cuts = control.get_cuts();
     const auto deleted = std::ranges::find_if(cuts, [](const Cut& cut) { return cut.state != CutState::kVisible; });
+    // The end of the last cleanup permits a resize over the slots.
+    if (cuts.empty() && control.get_revision() == catalog.revision) {
+      co_return co_await clear_unlisted_entries(history.get_writer(), catalog.slot_blocks, position.checked_end);
+    }
     if (deleted == cuts.end()) co_return true;
     if (position.snapshot_id != deleted->snapshot_id) position = {deleted->snapshot_id};
     if (deleted->state == CutState::kHidden && position.merged_end < control.get_slot_blocks()) {

@@ -35,6 +35,7 @@ struct CleanupPosition {
   uint64_t snapshot_id = 0;
   uint64_t merged_end = 0;   // A live index.
   uint64_t cleared_end = 0;  // An address.
+  uint64_t checked_end = 0;  // The slots have no entry below this address, once no cut remains.
 };
 
 // Does a short part of applying `catalog` and freeing the slots of deleted snapshots. Returns whether that is complete.

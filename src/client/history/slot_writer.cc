@@ -12,6 +12,7 @@ namespace fedpool::client {
 namespace {
 
 constexpr size_t kMaxConcurrentRuns = 16;
+constexpr Duration kSourceRetryDelay = 500ms;
 constexpr Duration kQuorumPollInterval = 50ms;
 
 }  // namespace
@@ -110,11 +111,14 @@ Task<Status> SlotWriter::link_run(std::span<const Location> run, Target target) 
   FEDPOOL_COVER("snapshot.link_needs_data");
   // A link may replace its own sources.
   const Version first_skipped = std::min(target.cut, write.get_version());
-  // Giving up would end the epoch, and with it the reads of the tenant. Each attempt waits for the absent holders.
+  // Giving up would end the epoch, and with it the reads of the tenant. An absent member may have an intact copy.
   Result<BlockContents> contents;
-  do {
+  for (Ownership::Wakeup wakeup(ownership_); !ownership_.has_ended(); co_await wakeup.wait_for(kSourceRetryDelay)) {
     contents = co_await read_blocks_(whole.get_addresses(), QuorumRead::Mode::kData, first_skipped);
-  } while (absl::IsUnavailable(contents.status()) && !ownership_.has_ended());
+    const ShardRoute& route = ownership_.get_route();
+    const bool has_absent_replica = (route.find_unresponsive(kStallTime) & route.get_replicas()).any();
+    if (!absl::IsUnavailable(contents.status()) && !(absl::IsDataLoss(contents.status()) && has_absent_replica)) break;
+  }
   if (contents.ok() && has_versions(contents->extents, run))
     co_return co_await write.send_data(std::move(contents->data));
   // The version of the link must never have other contents, so later ones replace it.

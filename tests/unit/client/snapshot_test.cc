@@ -108,6 +108,23 @@ class SnapshotTest : public ShardFixture {
     ASSERT_EQ(get_usage(0).retained_bytes, kBlockBytes);
   }
 
+  // Leaves an entry for kBlock in the first slot.
+  void lose_control_block() {
+    Gateway& writer = prepare_shard(3, 1);
+    ASSERT_OK(write_blocks(writer, kBlock, 2));
+    simulation.advance_time(1s);
+    const Buffer garbage = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 9));
+    ASSERT_OK(simulation.run_task(write_addresses(writer, replication::kControlBlock, garbage)));
+    simulation.advance_time(5s);
+    for (const size_t index : {0, 1, 2}) corrupt_blocks(index, 9);
+  }
+
+  bool has_data(size_t server_index, BlockRange addresses) {
+    store::Store& store = *servers[server_index].instance->store;
+    return simulation.run_task(store.count_data_bytes({servers[server_index].grant_id, volume_id}, addresses)).value() >
+           0;
+  }
+
   proto::VolumeLayout layout;
   uint64_t revision = 0;
 };
@@ -364,6 +381,68 @@ TEST_F(SnapshotTest, EntryWhoseDataARepairUndoesIsAHole) {
   }
 }
 
+TEST_P(SnapshotRule, LastCleanupClearsTheEntriesOfALostControlBlock) {
+  plant_bug("snapshot.keep_unlisted_entries");
+  lose_control_block();
+  delete_snapshot(add_gateway(), 1);
+  EXPECT_EQ(has_data(0, {layout.slot_blocks(), replication::kControlBlockIndex}), GetParam());
+}
+
+TEST_F(SnapshotTest, OutdatedCleanupClearsNoBlockThatAResizeHasMadeLive) {
+  Gateway& gateway = prepare_shard(3, 1);
+  delete_snapshot(gateway, 1);
+  const replication::VolumeAddresses resized{2 * layout.slot_blocks(), 4 * layout.slot_blocks()};
+  for (Server& server : servers) {
+    server.instance->host->set_layout_recorder([resized](proto::ShardConfig, VolumeId, BlockRange blocks,
+                                                         bool is_zero) -> Task<Result<replication::VolumeAddresses>> {
+      if (resized.admits_write(blocks, is_zero)) co_return resized;
+      co_return absl::UnavailableError("the catalog lacks the blocks");
+    });
+  }
+  const BlockRange live{layout.slot_blocks(), layout.slot_blocks() + 1};
+  ASSERT_OK(
+      simulation.run_task(write_addresses(gateway, live, Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 4)))));
+  EXPECT_FALSE(run_task(gateway, proto::SnapshotTask::CLEANUP).ok());
+  EXPECT_TRUE(has_data(0, live));
+}
+
+// The block is corrupt on servers 0 and 1, and server 2 with the intact copy is absent while it is overwritten.
+class AbsentIntactCopy : public SnapshotTest {
+ protected:
+  Gateway& hide_intact_copy() {
+    Gateway& gateway = prepare_shard(3, 1);
+    simulation.advance_time(5s);
+    for (const size_t index : {0, 1}) corrupt_blocks(index, 1);
+    servers[2].process.pause();
+    return gateway;
+  }
+};
+
+TEST_F(AbsentIntactCopy, ReachesTheSnapshotIfItsServerIsStillAReplica) {
+  Gateway& gateway = hide_intact_copy();
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  simulation.advance_time(20s);
+  servers[2].process.resume();
+  simulation.advance_time(20s);
+  EXPECT_EQ(read_snapshot_block(gateway, 1, kBlock), 1);
+}
+
+TEST_F(AbsentIntactCopy, KnownIssueIsLostToTheSnapshotOnceItsServerIsReplaced) {
+  Gateway& gateway = hide_intact_copy();
+  move_shard({0, 1, 4});
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  simulation.advance_time(20s);
+  servers[2].process.resume();
+  proto::ShardConfig next = config;
+  next.set_number(config.number() + 1);
+  *next.add_salvage_sources() = make_members({2}).front();
+  commit_config(next);
+  simulation.advance_time(1min);
+  EXPECT_EQ(read_block(gateway, kBlock), 2);
+  // The snapshot should return 1.
+  EXPECT_EQ(read_snapshot_block(gateway, 1, kBlock), kFailedRead);
+}
+
 class LostSnapshotBlock : public SnapshotTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(HasDeadReplica, LostSnapshotBlock, testing::Bool());
 
@@ -386,13 +465,7 @@ TEST_P(LostSnapshotBlock, FailsAloneAndStopsNoWrite) {
 }
 
 TEST_F(SnapshotTest, LostControlBlockEndsTheSnapshotsButNotTheVolume) {
-  Gateway& writer = prepare_shard(3, 1);
-  ASSERT_OK(write_blocks(writer, kBlock, 2));
-  simulation.advance_time(1s);
-  const Buffer garbage = Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 9));
-  ASSERT_OK(simulation.run_task(write_addresses(writer, replication::kControlBlock, garbage)));
-  simulation.advance_time(5s);
-  for (const size_t index : {0, 1, 2}) corrupt_blocks(index, 9);
+  lose_control_block();
   Gateway& gateway = add_gateway();
   for (uint64_t block = 100; block < 100 + 2 * kMaxTailWriteCount; ++block) ASSERT_OK(write_blocks(gateway, block, 3));
   EXPECT_TRUE(absl::IsNotFound(read_snapshot(gateway, 1, {100, 101}).status()));

@@ -54,6 +54,8 @@ the other writes. The existing mark for a debt of 100 ms would not do: random ar
 | Shared budget, and paced above twice the rate | 1, 61 ms | 0, 28 ms | 1, 29 ms |
 | Also while other requests are above the budget | 1, 60 ms | 0, 48 ms | 0, 19 ms |
 
+This applies only with a declared link rate, as in those runs. Without one, `write_cost.json` missed a further window while it recovered from its overload (0.5% late instead of 0.13%).
+
 **Seed 6015 with `--nominal`.** Write-backs saturated the disks, so repair got its floor of 2%. A shard of two copies needs its standby's vote until the repair ends,
 so the standby filled up, and writes then had no quorum.
 
@@ -62,9 +64,16 @@ so the standby filled up, and writes then had no quorum.
 | Before | 26 | 25 s, with errors |
 | A floor of 10% for all repair | 30 | 20 s |
 | Urgent repair in the tier of the write-backs | 20 | 112 ms |
-| **Repair alternates with write-backs while an urgent one waits**, with all other changes and link rates | 15 | 125 ms |
+| Repair alternates with write-backs while an urgent one waits, with all other changes and link rates | 15 | 125 ms |
+| One turn in five, on a later build | 7 | 112 ms |
+| **That only for the move of a shard with two replicas** | 5 | 3.8 s, not traced |
 
-The repair of its shards with three copies still does not end within the run.
+That was a mistake for other shards. `mixed_small`, whose pools have three copies, missed 37 of 95 windows with the alternation, 38 with one turn in five, 37 if catch-ups did not count,
+and **none** without it: a saturated store that falls behind at all delays its tenants. So only the move of a shard with two replicas gets one turn in five. The repair of other shards
+on such disks still does not end within the run.
+
+**A slow last source.** Twelve new replicas fetched from one slow disk (`fedpool_simulate --focus snapshots`, seed 30070 at the time). The reads of fetches that had timed out stayed
+in its queue, so every later fetch timed out too, for good. A source now cancels a read after 4 s.
 
 ## The pacer
 
@@ -83,8 +92,10 @@ with two scheduling delays it was 6%.
 
 - **Requests above the declared size on a slow link.** Four copies of 64 KiB occupy 250 Mbit/s for 8.4 ms. Pools of 10 ms with 5% of such requests are late at
   about 1% (90007, 90052). Admission would refuse them if they declared that size.
+- **A noisy tenant on a slow link with jitter.** Seed 7107 misses 6 windows in the pools whose gateway's link is busy. Allowing duplicates on a longer backlog, and above the promised rate, changed nothing.
+- **The pacer reacts later than before.** In 90028, which had missed nothing, an incoming link queued 25 ms for about 70 ms during the repair, and one window was missed. We did not isolate the cause.
 - **A repair's grants can take the space of standbys that are still needed.** Writes of a pool that has not bid yet then wait for its repair to start, for up to 575 ms.
   That needs disks so small that five seconds of writes fill 2% of them.
-- **Repair takes 1.4 to 3.5 times its bound.** The last servers are the slowest disks, 100% busy. In 90125 they have a third of the idle IOPS, but receive 56% of the data, because the
+- **Repair takes 1.8 times its bound** (median of 22 rack failures on disks that are not aged; at worst 2.5). Before the pieces of a repair shared journal writes, it took up to 3.5. The last servers are the slowest disks, 100% busy. In 90125 they have a third of the idle IOPS, but receive 56% of the data, because the
   fast disks have granted all their capacity. Only 28% of their time is repair and 33% is tenants. Half of the rest is the second device operation that a lone piece of 16 KiB costs
   ([store-cells](store-cells.md)). The bound also omits the failover writes.

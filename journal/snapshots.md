@@ -162,5 +162,7 @@ of one read. The second needs a member that misses a seal, and then receives a w
 - **A block is overwritten while its only intact copy is on an absent server that has left the shard.** The entry is a link to a lost block marker,
   or unreadable. A salvage looks for the entry's address, which that server never had. The snapshot fails reads of that block, and the pool is
   degraded until it is deleted. About 1 in 1,000 seeds. A repair would need the marker's original address and version in the entry.
+- **Live reads can time out while the reachable copies of uncommitted entries are corrupt, and their other holder is absent.** Each settlement then
+  takes 3 to 5 s to defer those entries, and a manager's runner and the gateway depose each other. 1 of 3,500 seeds.
 - Data that is sent for a link is charged to the members' shares, but not to the gateway's budget.
 - For clones: a tenant's trim must get the kind *zeros*, and `is_unwritten` must not skip its tombstone.

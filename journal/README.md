@@ -29,7 +29,17 @@ Read these first:
 | | [wide-pools](wide-pools.md) | Catalog deltas, shard bitmaps and shared lookups |
 | | [store-layout](store-layout.md) | Four disk layouts and their device cost |
 | | [store-cells](store-cells.md) | A write cost that does not depend on fill or age |
-| | [snapshots](snapshots.md) | The design, and the control plane that precedes its data path |
+| | [snapshots](snapshots.md) | Slots, cuts and the history task |
+| | [snapshot-space](snapshot-space.md) | Allowances, the limit and expiry |
+| | [store-links](store-links.md) | Keeping a replaced block by reference |
+| | [log-device](log-device.md) | An optional second device for commits |
+| | [exclusive-volumes](exclusive-volumes.md) | A single writer, enforced by the members |
+| | [rate-division](rate-division.md) | One budget and one limit over many gateways |
+| | [link-rates](link-rates.md) | Network links as a third resource |
+| | [missed-windows](missed-windows.md) | The causes of the last missed windows |
+| | [late-causes-and-usage](late-causes-and-usage.md) | The stages of a request; counting each request once |
+| | [full-size-run](full-size-run.md) | Where the time goes on 18,000 servers |
+| | [congestion-collapse](congestion-collapse.md) | Why an overloaded network stayed overloaded |
 | | [store-background-work](store-background-work.md) | Pacing, caching, backfill on full disks, defragmentation |
 | | [store-write-cost](store-write-cost.md) | Where the extra units go; packed blocks; the overload by mixed writes |
 | | [write-overhead](write-overhead.md) | Keeping the promise when a write costs more than its grant |

@@ -71,3 +71,40 @@ steady load needs 17,000 packets a second. The trigger was probably the burst of
 
 Question: do [fewer packets](sparse-traffic.md) and [no amplification](congestion-collapse.md) end the collapse at full size? A rehearsal cannot tell, because the old code
 also carried its baseline on 15 machines. The cold start and the read-back at full size are still unmeasured, too.
+
+The same fleet and load on other machines, at 7a7407e with the overload changes of 5c335ed. One run. **It did not collapse, but attainment was 0.06 for bystanders and 0.03 for affected pools.**
+I/O errors fell to 14, and moves in untouched pools to 5,392. 25% of the requests were late, including 1.9% that failed or that the load dropped at its limit of 1,024 in flight. All 5,843 loaded
+volumes were read back after the cold start, with no wrong block. The prefill now ends after 75 s, which left one volume idle; it was retried 14 times after errors.
+
+| Phase | Limit | Half / 90% / last | Computing | Sending | Stolen | Waiting | Waiting for, and why the last were last |
+|---|---|---|---|---|---|---|---|
+| Join, until all are listed | 0.1 s | 13 s | 16% | 11% | 2% | 71% | The first run waited until all were also `up` in one listing. |
+| Create 4,000 pools | 9 s | 30 / 33 / 40 s | 14% | 12% | 2% | 71% | Creations in turn; the last machines had the largest pools, and no steal. |
+| Create 5,844 volumes | 8 s | 67 / 71 / 72 s | 4% | 8% | 2% | 87% | The manager of the 40 TB pool. |
+| Attach, and write 450 GB | 18 s | 25 / 34 / 76 s | 28% | 21% | 3% | 48% | The last three machines had 14% to 34% steal. |
+| 324,000 requests a second | 10,700 packets a second, at the 7.5 per request that TCP needs | 16,800 packets a second | 27% | 24% | 4% | 45% | The tunnel. 20 machines, most with 8% to 39% steal, had 97% of the dropped requests. |
+| Repair 400 servers, by pool | 11 s of grace and 0.4 s of copying | 40 / 94 / 111 s | 35% | 26% | 3% | 36% | This is each pool's last move, so moves off slow machines make the tail. The rack's 11 GB were mostly copied after 36 s. |
+| Cold start until a read, by volume | 17 s: half of the processors for 34 s | 16 / 34 / 66 s | 30% | 20% | 4% | 46% | 400 handshakes a second per machine. The last machine had 36% steal; the two before it 4% and 7%. |
+
+The limits of the creations and of the cold start count the processor time that today's code uses, so the hardware's own are lower.
+
+| Mean ms of a write | Gateway | Failover | Link | Server | Disk | Limit: echo and disk |
+|---|---|---|---|---|---|---|
+| Before the failure: typical | 0.7 | 6.5 | 25 | 0.25 | 0.66 | 17 |
+| Slowest 1% | 170 | 25 | 5,041 | 0.6 | 0.9 | Over 200 |
+| During the failure: typical | 1.8 | 7.4 | 41 | 0.28 | 0.77 | 31 |
+| Slowest 1% | 1,531 | 370 | 8,959 | 2.8 | 1.2 | Over 260 |
+
+`cluster status` took 1.8 s before the failure and 3.3 s during it, `pool list` 2.1 and 3.4 s, and `/metrics` 2.5 and 3.1 s (once 9.8 s).
+
+On 15 machines the same code carried 26,400 requests a second through the failure of 33 servers with attainment 0.96, no error and no move in an untouched pool. Its packets fell from 21,200 to
+15,500 a second. The slowest machine had 21% steal there, and 30% in the earlier rehearsal, so the runs are not equal.
+
+## What stands in the way
+
+1. **These machines cannot show the target.** A bare echo exceeded 50 ms in 25% of its requests and 100 ms in 8%; the target permits 1%. With 225 peers a tunnel combines fewer packets
+   (15,500 outer packets for 16,800 inner ones, against 13,300 for 15,500 with 15), and its median delay rose from 4 to 16 ms. Our packets cause that queue, so fewer would help: 11.7 per request, against 7.5.
+2. **A slow machine still causes moves,** 5,392 in pools that the failure did not touch, and delays the requests of other machines.
+3. **One manager creates 16 to 20 volumes a second** in a pool on 800 servers, ten times below the limit.
+
+Of the 580 datagrams a second that a machine sent under load, 400 were the echo probe's. We first took them for gossip.

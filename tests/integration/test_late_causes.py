@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 from harness.cli import JsonObject
 from harness.fleet import Fleet
-from harness.waiting import wait_until
+from harness.waiting import wait_for_manager, wait_until
 
 REQUEST_BYTES = 16 << 10
 
@@ -66,8 +66,10 @@ def test_slow_disk(loopback_fleet: Fleet) -> None:
 
 
 def test_slow_link(fleet: Fleet) -> None:
-    server = start_cluster(fleet)
+    start_cluster(fleet)
     with run_writer(fleet):
+        # A manager behind this link would answer later than the timeout of a status query.
+        server = min(set(fleet.list_server_names()) - {wait_for_manager(fleet.cli, "db")})
         link = fleet.network.get_link_name(fleet.nodes[server].host.address)
         subprocess.run(f"tc qdisc replace dev {link} root tbf rate 600kbit burst 2k latency 2s".split(), check=True)
         assert get_names(wait_for_cause(fleet, "link")) == [server, "host-1", "disk"]

@@ -32,7 +32,8 @@ The shaper gives a write within its grant a permit at once, because the disk see
 **Real,** on 4 processors of a host at a load of 150: a fifth of `mixed_sizes` with all speeds divided by four and 78% sold scored 0.85 and 0.95, with longest requests
 of 665 and 122 ms. Simulated, it scores 1.0. The full scenario scored **0** in three runs on 32 idle cores. Its 100 devices were on one real disk there.
 On tmpfs, at 786c2b7, it scored **0.21, 0.27 and 0.13,** with longest requests of 35 to 69 s, so that was not the whole cause. That host's processors waited for their hypervisor
-6% to 10% of the time, and no run without log devices was made on it. The gap to the simulation is not diagnosed.
+6% to 10% of the time, and no run without log devices was made on it. On another host with 0% to 4% steal, c3cb756 scored **0.960 and 0.981:** only the first window after the failure
+had many late requests (1.1% and 0.6%), and 35% to 50% of the processors were idle. Without log devices it scored 0.41 there, at 3% to 9% steal. Why the first host stayed overloaded is not diagnosed.
 
 docs/internals/formats.md has the units per write. The target of 1.15 is **missed for 16 KiB at any offset,** which costs 1.24: three of 16 such writes
 cross a cell boundary, and an aged disk has the two cells apart.

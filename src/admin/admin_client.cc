@@ -133,9 +133,20 @@ AdminClient::AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::v
     : runtime_(runtime),
       endpoint_(endpoint),
       join_addresses_(join_addresses),
-      fleet_(runtime, endpoint, join_addresses),
-      directory_(runtime, endpoint, join_addresses),
-      resolver_(runtime, endpoint, fleet_, directory_) {}
+      clients_(std::make_shared<Clients>(runtime, endpoint, join_addresses)) {}
+
+AdminClient AdminClient::make_pool_client(PoolScope pool) const {
+  AdminClient client = *this;
+  client.scope_ = std::move(pool);
+  return client;
+}
+
+Status AdminClient::check_scope(const std::string& pool_name, std::optional<uint64_t> pool_id) const {
+  if (!scope_) return absl::OkStatus();
+  if (pool_name != scope_->name) return absl::PermissionDeniedError("the token is only for pool " + scope_->name);
+  if (!pool_id || PoolId{*pool_id} == scope_->pool_id) return absl::OkStatus();
+  return absl::PermissionDeniedError("the token is for a deleted pool with the name " + pool_name);
+}
 
 template <typename Request>
 Task<Result<typename Request::Response>> AdminClient::call_manager(std::string pool_name, Request request,
@@ -160,6 +171,13 @@ template Task<Result<proto::SetSnapshotHoldRequest::Response>> AdminClient::call
                                                                                          std::string*);
 
 Task<Result<proto::PoolRef>> AdminClient::find_pool(std::string pool_name) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_scope(pool_name));
+  Result<proto::PoolRef> pool = co_await find_any_pool(pool_name);
+  if (pool.ok()) FEDPOOL_CO_RETURN_IF_ERROR(check_scope(pool_name, pool->pool_id()));
+  co_return pool;
+}
+
+Task<Result<proto::PoolRef>> AdminClient::find_any_pool(std::string pool_name) {
   const Result<proto::PoolRef> registered = co_await directory_.find_pool(pool_name);
   if (!absl::IsUnavailable(registered.status())) co_return registered;
   const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_name);
@@ -277,7 +295,9 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced, std
 
 Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string pool_name,
                                                                   proto::LayoutSelection selection) {
+  FEDPOOL_CO_RETURN_IF_ERROR(check_scope(pool_name));
   Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, std::move(selection));
+  if (layout.ok()) FEDPOOL_CO_RETURN_IF_ERROR(check_scope(pool_name, layout->pool_id()));
   if (!absl::IsUnavailable(layout.status())) co_return layout;
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok() || !(co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front().is_deleting()) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "admin/api_tokens.h"
 #include "admin/server_resolver.h"
 #include "admin/slo_report.h"
 #include "base/export_name.h"
@@ -152,6 +154,10 @@ class AdminClient {
   // `runtime` and `endpoint` must outlive the client. `join_addresses` may contain dead and silent addresses.
   AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::vector<Address>& join_addresses);
 
+  // Returns a client for which no name refers to a pool other than `pool`: such lookups fail with kPermissionDenied.
+  // It shares the caches of this client.
+  [[nodiscard]] AdminClient make_pool_client(PoolScope pool) const;
+
   Task<Result<directory::InitResult>> initialize_cluster();
   // Returns the plan of `cluster recover`, for all pools if `pool_name` is empty. With `plan_id`, it executes that
   // plan. See admin/cluster_recovery.h.
@@ -210,6 +216,7 @@ class AdminClient {
   // Deletes the volumes too. Unless `is_forced`, fails with kFailedPrecondition while one is attached, as
   // delete_volume() does.
   Task<Status> delete_pool(std::string pool_name, bool is_forced = false, std::string* warning = nullptr);
+  Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   // These two report the last known values of a pool whose manager is silent.
   Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
   Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull);
@@ -268,6 +275,17 @@ class AdminClient {
  private:
   static constexpr Duration kServerTimeout = 5s;
 
+  struct Clients {
+    Clients(Runtime& runtime, rpc::Endpoint& endpoint, const std::vector<Address>& join_addresses)
+        : fleet(runtime, endpoint, join_addresses),
+          directory(runtime, endpoint, join_addresses),
+          resolver(runtime, endpoint, fleet, directory) {}
+
+    membership::FleetClient fleet;
+    directory::DirectoryClient directory;
+    ServerResolver resolver;
+  };
+
   template <typename Request>
   Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request,
                                                         std::string* warning = nullptr);
@@ -282,7 +300,9 @@ class AdminClient {
   // Fails with kAlreadyExists if one of them has another value.
   Task<Status> add_pool_labels(std::string pool_name, pool::LabelList labels);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers, bool skips_recovered_disks);
-  Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
+  Task<Result<proto::PoolRef>> find_any_pool(std::string pool_name);
+  // `pool_id` is absent before the lookup of `pool_name`.
+  [[nodiscard]] Status check_scope(const std::string& pool_name, std::optional<uint64_t> pool_id = std::nullopt) const;
   Task<Result<std::vector<proto::PoolStatus>>> fetch_pools(PoolDetail detail,
                                                            Task<Result<std::vector<proto::PoolRef>>> listing);
   // Fails with kNotFound also while the directory still lists a pool that is being deleted.
@@ -304,9 +324,11 @@ class AdminClient {
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
   std::vector<Address> join_addresses_;
-  membership::FleetClient fleet_;
-  directory::DirectoryClient directory_;
-  ServerResolver resolver_;
+  std::shared_ptr<Clients> clients_;
+  membership::FleetClient& fleet_ = clients_->fleet;
+  directory::DirectoryClient& directory_ = clients_->directory;
+  ServerResolver& resolver_ = clients_->resolver;
+  std::optional<PoolScope> scope_;
 };
 
 }  // namespace fedpool::admin

@@ -10,6 +10,7 @@
 
 #include "admin/api_routes.h"
 #include "admin/api_tokens.h"
+#include "admin/pool_scope.h"
 #include "admin/resources.h"
 #include "base/names.h"
 
@@ -182,13 +183,7 @@ Task<Result<HttpResponse>> call_route(const ApiRoute& route, ApiCall call, std::
   co_return response;
 }
 
-std::optional<HttpResponse> refuse_unauthorized(const rpc::ClusterSecret& secret, const rpc::SecretKey* previous_key,
-                                                const HttpRequest& request) {
-  std::vector<rpc::SecretKey> keys = secret.get_keys();
-  if (previous_key != nullptr) keys.push_back(*previous_key);
-  const std::optional<Role> role = authenticate_header(keys, request.authorization);
-  if (role == Role::kAdministrator || (role == Role::kReader && request.method == "GET")) return std::nullopt;
-  if (role) return make_error_response(403, absl::PermissionDeniedError("the token is read-only"));
+HttpResponse make_authentication_challenge() {
   HttpResponse response = make_error_response(
       401, absl::UnauthenticatedError("send 'Authorization: Bearer TOKEN' with the token from 'fedpool secret token'"));
   response.headers["WWW-Authenticate"] = "Bearer realm=\"fedpool\"";
@@ -203,7 +198,12 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, c
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   const auto& [path, query] = target;
   if (const auto file = find_static_file(path); file && request.method == "GET") co_return *file;
-  if (const auto refusal = refuse_unauthorized(secret, previous_key, request)) co_return *refusal;
+  std::vector<rpc::SecretKey> keys = secret.get_keys();
+  if (previous_key != nullptr) keys.push_back(*previous_key);
+  const std::optional<Permission> permission = authenticate_header(keys, request.authorization);
+  if (!permission) co_return make_authentication_challenge();
+  if (permission->role == Role::kReader && request.method != "GET")
+    co_return make_error_response(403, absl::PermissionDeniedError("the token is read-only"));
 
   const std::vector<std::string> segments = absl::StrSplit(path, '/');
   std::vector<std::string> allowed_methods;
@@ -211,8 +211,14 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, c
     const std::optional<std::vector<std::string>> names = match_path(route, segments);
     if (names) allowed_methods.push_back(route.method);
     if (!names || route.method != request.method) continue;
-    Result<HttpResponse> response =
-        co_await call_route(route, {admin, cache, secret, stages, *names}, query, request.body);
+    std::optional<AdminClient> pool_admin;
+    if (permission->pool) {
+      const Status status = check_pool_scope(*permission->pool, route, *names);
+      if (!status.ok()) co_return make_error_response(403, status);
+      pool_admin.emplace(admin.make_pool_client(*permission->pool));
+    }
+    Result<HttpResponse> response = co_await call_route(
+        route, {pool_admin ? *pool_admin : admin, cache, secret, stages, *names}, query, request.body);
     if (!response.ok())
       co_return make_error_response(get_http_status_code(response.status()), replace_flag_names(response.status()));
     co_return *std::move(response);

@@ -47,7 +47,10 @@ Status make_directory(const std::filesystem::path& path) {
 }
 
 Status grant_group_access(const std::string& path, const std::string& group_name) {
-  const group* entry = getgrnam(group_name.c_str());
+  group storage{};
+  group* entry = nullptr;
+  std::string strings(kMiB, '\0');
+  getgrnam_r(group_name.c_str(), &storage, strings.data(), strings.size(), &entry);
   if (entry == nullptr) return absl::InvalidArgumentError("the group '" + group_name + "' does not exist");
   if (chown(path.c_str(), static_cast<uid_t>(-1), entry->gr_gid) != 0 || chmod(path.c_str(), 0660) != 0) {
     return absl::ErrnoToStatus(errno, "cannot give " + path + " to the group '" + group_name + "'");

@@ -11,6 +11,7 @@
 #include "cli/files.h"
 #include "cli/local_addresses.h"
 #include "cli/peer_cache.h"
+#include "cli/pool_sockets.h"
 #include "cli/service_manager.h"
 #include "cli/session.h"
 #include "cli/vhost_sockets.h"
@@ -98,6 +99,7 @@ struct VolumeService {
     adoption.spawn(adopt_connections(mailbox));
     co_await runtime.wait_for_termination_signal();
     adoption.cancel_all();
+    pool_sockets.reset();
     vhost_server.reset();
     co_await nbd_server->shut_down(kShutdownTimeout);
     co_await catalog->flush_usage();
@@ -121,6 +123,7 @@ struct VolumeService {
   std::unique_ptr<client::VolumeCatalog> catalog;
   std::unique_ptr<nbd::Server> nbd_server;
   std::unique_ptr<vhost::Server> vhost_server;
+  std::optional<PoolSockets> pool_sockets;
 };
 
 Task<Status> serve_transferred_connections(Session session, const PoolLimits& limits, Mailbox& mailbox) {
@@ -166,7 +169,11 @@ Task<Status> serve_volumes(Session session) {
     if (!address.ok()) co_return address.status();
     log_info("serving NBD at {}", *address);
   }
-  if (arguments.contains("--nbd-socket-group")) {
+  if (arguments.contains("--nbd-socket-dir")) {
+    service.pool_sockets.emplace(session.runtime, arguments, service.directory, *service.nbd_server);
+    FEDPOOL_CO_RETURN_IF_ERROR(service.pool_sockets->start_polling());
+  }
+  if (arguments.contains("--nbd-socket-group") && arguments.contains("--nbd-socket")) {
     FEDPOOL_CO_RETURN_IF_ERROR(
         grant_group_access(arguments.get_text("--nbd-socket"), arguments.get_text("--nbd-socket-group")));
   }
@@ -199,13 +206,19 @@ Task<Status> serve_volumes(Session session) {
 Status run_gateway(const Arguments& given_arguments) {
   std::signal(SIGHUP, SIG_IGN);
   Arguments arguments = given_arguments;
-  if (!arguments.contains("--nbd-socket") && !arguments.contains("--nbd-listen") &&
-      !arguments.contains("--http-listen") && !arguments.contains("--vhost-user") &&
-      !arguments.contains("--state-dir")) {
-    return absl::InvalidArgumentError("missing --nbd-socket, --nbd-listen, --vhost-user, --state-dir or --http-listen");
+  const auto contains_any = [&](std::initializer_list<const char*> flags) {
+    return std::ranges::any_of(flags, [&](const char* flag) { return arguments.contains(flag); });
+  };
+  if (!contains_any(
+          {"--nbd-socket", "--nbd-socket-dir", "--nbd-listen", "--http-listen", "--vhost-user", "--state-dir"})) {
+    return absl::InvalidArgumentError(
+        "missing --nbd-socket, --nbd-socket-dir, --nbd-listen, --vhost-user, --state-dir or --http-listen");
   }
-  if (arguments.contains("--nbd-socket-group") && !arguments.contains("--nbd-socket")) {
-    return absl::InvalidArgumentError("--nbd-socket-group requires --nbd-socket");
+  if (arguments.contains("--nbd-socket-group") && !contains_any({"--nbd-socket", "--nbd-socket-dir"})) {
+    return absl::InvalidArgumentError("--nbd-socket-group requires --nbd-socket or --nbd-socket-dir");
+  }
+  if (arguments.contains("--pool-group-prefix") && !arguments.contains("--nbd-socket-dir")) {
+    return absl::InvalidArgumentError("--pool-group-prefix requires --nbd-socket-dir");
   }
   const unsigned default_thread_count = std::min(std::thread::hardware_concurrency() / 4, 4U);
   arguments.set_default("--threads", {.number = std::max(default_thread_count, 1U)});
@@ -218,70 +231,79 @@ Status run_gateway(const Arguments& given_arguments) {
 }  // namespace
 
 Command make_gateway_run_command() {
-  return {.name = "run",
-          .summary = "Serve volumes over vhost-user and NBD, and the dashboard over HTTP",
-          .details =
-              "Run one on each host that uses volumes; it stores only its attachments and a cache of server addresses. "
-              "Stays in the foreground, logs to standard error and stops cleanly on SIGTERM.",
-          .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
-          .parameters =
-              {{.name = "--name",
-                .type = ValueType::kName,
-                .help = "Name of this gateway, unless its credential has one [default: HOSTNAME]"},
-               {.name = "--nbd-socket",
-                .type = ValueType::kPath,
-                .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME/ID"},
-               {.name = "--nbd-socket-group",
-                .type = ValueType::kName,
-                .help = "Let this group open the Unix socket too; the gateway's user must be a member",
-                .value_name = "GROUP"},
-               {.name = "--nbd-listen",
-                .type = ValueType::kAddress,
-                .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
-               {.name = "--vhost-user",
-                .type = ValueType::kAttachmentList,
-                .help = "Serve a volume to a virtual machine on a vhost-user-blk socket (mode 0600); repeatable"},
-               {.name = "--vhost-user-group",
-                .type = ValueType::kName,
-                .help = "Let this group open the vhost-user sockets too; the gateway's user must be a member",
-                .value_name = "GROUP"},
-               make_state_directory_parameter(),
-               {.name = "--require-volume-id",
-                .help = "Refuse the short export name POOL/VOLUME, which also matches a later volume of that name"},
-               {.name = "--http-listen",
-                .type = ValueType::kAddress,
-                .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
-                        "token', and is not encrypted"},
-               {.name = "--peer-cache",
-                .type = ValueType::kPath,
-                .help = "File of server addresses for a start at which no --join address answers [default: in "
-                        "~/.cache/fedpool, or /var/cache/fedpool for the service]"},
-               {.name = "--threads",
-                .type = ValueType::kCount,
-                .help = "Threads for block I/O; each volume is served by one [default: a quarter of the cores, 1 to 4]",
-                .max_count = 256},
-               {.name = "--io-threads",
-                .type = ValueType::kCount,
-                .help = "Further threads that send, receive and encrypt for each of those while large requests "
-                        "saturate it [default: a quarter of the cores, up to 4]",
-                .max_count = 16,
-                .allows_zero = true},
-               {.name = "--memory-limit",
-                .type = ValueType::kSize,
-                .help = "Memory for the unanswered requests and unsent replies of all clients",
-                .default_value = "1GiB"},
-               {.name = "--serial-poll",
-                .type = ValueType::kDuration,
-                .help = "Poll for this long after each request of a client that sends one at a time, at "
-                        "intervals below half of this; 0 saves CPU time",
-                .default_value = "2ms",
-                .allows_zero = true},
-               make_link_rate_parameter(),
-               // Polling saves two wake-ups per request for clients with concurrent requests too. It is off
-               // because it takes a core per busy volume from the tenants' host; turn it on if that host has
-               // cores to spare (journal/polling.md).
-               make_busy_poll_parameter("0")},
-          .run = run_gateway};
+  return {
+      .name = "run",
+      .summary = "Serve volumes over vhost-user and NBD, and the dashboard over HTTP",
+      .details =
+          "Run one on each host that uses volumes; it stores only its attachments and a cache of server addresses. "
+          "Stays in the foreground, logs to standard error and stops cleanly on SIGTERM.",
+      .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
+      .parameters =
+          {{.name = "--name",
+            .type = ValueType::kName,
+            .help = "Name of this gateway, unless its credential has one [default: HOSTNAME]"},
+           {.name = "--nbd-socket",
+            .type = ValueType::kPath,
+            .help = "Unix socket (mode 0600) that exports every volume as POOL/VOLUME/ID"},
+           {.name = "--nbd-socket-dir",
+            .type = ValueType::kPath,
+            .help = "Directory with a Unix socket POOL.sock (mode 0600) for each pool, which exports only that pool",
+            .value_name = "DIR"},
+           {.name = "--pool-group-prefix",
+            .type = ValueType::kName,
+            .help = "Give each POOL.sock to the group PREFIXPOOL instead of --nbd-socket-group, once that exists",
+            .value_name = "PREFIX"},
+           {.name = "--nbd-socket-group",
+            .type = ValueType::kName,
+            .help = "Let this group open the NBD sockets too; the gateway's user must be a member",
+            .value_name = "GROUP"},
+           {.name = "--nbd-listen",
+            .type = ValueType::kAddress,
+            .help = "TCP address for NBD; requires TLS with a key from 'fedpool credential issue'"},
+           {.name = "--vhost-user",
+            .type = ValueType::kAttachmentList,
+            .help = "Serve a volume to a virtual machine on a vhost-user-blk socket (mode 0600); repeatable"},
+           {.name = "--vhost-user-group",
+            .type = ValueType::kName,
+            .help = "Let this group open the vhost-user sockets too; the gateway's user must be a member",
+            .value_name = "GROUP"},
+           make_state_directory_parameter(),
+           {.name = "--require-volume-id",
+            .help = "Refuse the short export name POOL/VOLUME, which also matches a later volume of that name"},
+           {.name = "--http-listen",
+            .type = ValueType::kAddress,
+            .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
+                    "token', and is not encrypted"},
+           {.name = "--peer-cache",
+            .type = ValueType::kPath,
+            .help = "File of server addresses for a start at which no --join address answers [default: in "
+                    "~/.cache/fedpool, or /var/cache/fedpool for the service]"},
+           {.name = "--threads",
+            .type = ValueType::kCount,
+            .help = "Threads for block I/O; each volume is served by one [default: a quarter of the cores, 1 to 4]",
+            .max_count = 256},
+           {.name = "--io-threads",
+            .type = ValueType::kCount,
+            .help = "Further threads that send, receive and encrypt for each of those while large requests "
+                    "saturate it [default: a quarter of the cores, up to 4]",
+            .max_count = 16,
+            .allows_zero = true},
+           {.name = "--memory-limit",
+            .type = ValueType::kSize,
+            .help = "Memory for the unanswered requests and unsent replies of all clients",
+            .default_value = "1GiB"},
+           {.name = "--serial-poll",
+            .type = ValueType::kDuration,
+            .help = "Poll for this long after each request of a client that sends one at a time, at "
+                    "intervals below half of this; 0 saves CPU time",
+            .default_value = "2ms",
+            .allows_zero = true},
+           make_link_rate_parameter(),
+           // Polling saves two wake-ups per request for clients with concurrent requests too. It is off
+           // because it takes a core per busy volume from the tenants' host; turn it on if that host has
+           // cores to spare (journal/polling.md).
+           make_busy_poll_parameter("0")},
+      .run = run_gateway};
 }
 
 }  // namespace fedpool::cli

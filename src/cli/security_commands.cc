@@ -55,12 +55,23 @@ Task<Status> rotate_secret(Session session) {
   co_return absl::OkStatus();
 }
 
+admin::Role get_role(const Arguments& arguments) {
+  return arguments.is_enabled("--read-only") ? admin::Role::kReader : admin::Role::kAdministrator;
+}
+
+Task<Status> print_pool_token(Session session) {
+  const Result<proto::PoolRef> pool = co_await session.admin.find_pool(session.arguments.get_text("--pool"));
+  FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
+  print_line("{}", admin::derive_token(session.secret.get_primary_key(), get_role(session.arguments),
+                                       admin::PoolScope{pool->name(), PoolId{pool->pool_id()}}));
+  co_return absl::OkStatus();
+}
+
 Status print_token(const Arguments& arguments) {
+  if (arguments.contains("--pool")) return run_session(arguments, print_pool_token);
   const Result<rpc::EndpointOptions> options = load_endpoint_options(arguments);
   if (!options.ok()) return options.status();
-  print_line("{}", admin::derive_token(options->secret.get_primary_key(), arguments.is_enabled("--read-only")
-                                                                              ? admin::Role::kReader
-                                                                              : admin::Role::kAdministrator));
+  print_line("{}", admin::derive_token(options->secret.get_primary_key(), get_role(arguments)));
   return absl::OkStatus();
 }
 
@@ -69,12 +80,12 @@ Status print_token(const Arguments& arguments) {
 CommandGroup make_credential_commands() {
   const Parameter name{.name = kCredentialArgument,
                        .type = ValueType::kQualifiedName,
-                       .help = "The pool, and a name for the credential",
+                       .help = "The pool, and a name for the credential, which is not that of a volume",
                        .is_required = true};
   return {"credential",
           "Manage the per-pool keys of NBD clients that connect over TCP",
           {{.name = "issue",
-            .summary = "Issue a TLS key that admits NBD clients to one pool",
+            .summary = "Issue a TLS key that admits NBD clients to all volumes and snapshots of one pool",
             .details = "Prints a line of the PSK file that QEMU and libnbd read; its user name is POOL+LABEL. Issuing "
                        "a label again prints the same key.",
             .example = "db/host-7 > keys.psk",
@@ -110,7 +121,11 @@ CommandGroup make_secret_commands() {
         .run = run_in_session<rotate_secret>},
        {.name = "token",
         .summary = "Print the bearer token for the dashboard, API and metrics",
-        .parameters = {{.name = "--read-only", .help = "Print the token that permits only GET requests"}},
+        .parameters = {{.name = "--read-only", .help = "Print the token that permits only GET requests"},
+                       {.name = "--pool",
+                        .type = ValueType::kName,
+                        .help = "Print the token that permits only the volumes and snapshots of this pool, and of no "
+                                "later pool of this name"}},
         .run = print_token}}};
 }
 

@@ -41,8 +41,11 @@ bool ExportPosition::try_follow_earlier_connections(void (Transmission::*notify)
 }
 
 Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
-                       std::function<void()> destroy)
-    : context_(context), channel_(context.runtime), destroy_timer_(context.runtime, std::move(destroy)) {
+                       std::optional<PermittedPool> socket_pool, std::function<void()> destroy)
+    : context_(context),
+      socket_pool_(std::move(socket_pool)),
+      channel_(context.runtime),
+      destroy_timer_(context.runtime, std::move(destroy)) {
   if (requires_tls) {
     const Address address = stream->get_peer_address();
     peer_host_ = address.substr(0, address.rfind(':'));
@@ -142,7 +145,7 @@ Task<> Connection::transfer_connection(Attachment attachment, TransferFunction t
 Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
   Negotiation negotiation(context_.runtime, channel_, context_.catalog);
   if (!co_await negotiation.exchange_greeting()) co_return std::nullopt;
-  if (!requires_tls) co_return co_await negotiation.negotiate_export(std::nullopt);
+  if (!requires_tls) co_return co_await negotiation.negotiate_export(socket_pool_);
 
   if (!co_await negotiation.wait_for_start_tls()) co_return std::nullopt;
   const Address peer_address = channel_.get_stream().get_peer_address();

@@ -46,9 +46,10 @@ class ExportPosition final : public ConnectionPosition {
 // One client, from the greeting to the end of transmission.
 class Connection : public ListHook {
  public:
-  // `destroy` is called from the event loop when the connection has ended, and must destroy it.
+  // `destroy` is called from the event loop when the connection has ended, and must destroy it. Without TLS,
+  // `socket_pool` limits the client to one pool.
   Connection(ListenerContext& context, std::unique_ptr<Stream> stream, bool requires_tls,
-             std::function<void()> destroy);
+             std::optional<PermittedPool> socket_pool, std::function<void()> destroy);
   // Starts with transmission. `stream` is the result of `transferred.stream`.
   Connection(ListenerContext& context, std::unique_ptr<Stream> stream, TransferredConnection transferred,
              std::function<void()> destroy);
@@ -92,6 +93,7 @@ class Connection : public ListHook {
 
   ListenerContext& context_;
   std::string peer_host_;
+  std::optional<PermittedPool> socket_pool_;
   Channel channel_;
   std::optional<Credential> credential_;
   std::optional<PoolReference> pool_;

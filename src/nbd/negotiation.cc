@@ -102,6 +102,7 @@ Task<bool> Negotiation::wait_for_start_tls() {
       send_error(kReplyInvalid, "STARTTLS takes no payload");
     } else {
       send_reply(kReplyAck);
+      uses_tls_ = true;
       co_return !channel_.is_closed();
     }
   }
@@ -133,8 +134,8 @@ Task<std::optional<Attachment>> Negotiation::negotiate_export(std::optional<Perm
         co_await handle_list();
         break;
       case kOptionStartTls:
-        send_error(permitted_pool_ ? kReplyInvalid : kReplyPolicy,
-                   permitted_pool_ ? "TLS is already active" : "a Unix socket does not use TLS");
+        send_error(uses_tls_ ? kReplyInvalid : kReplyPolicy,
+                   uses_tls_ ? "TLS is already active" : "a Unix socket does not use TLS");
         break;
       case kOptionStructuredReply:
         handle_structured_reply();

@@ -25,7 +25,8 @@ struct Attachment {
 // Opens the volume or the snapshot `name`. Fails with kNotFound if it has another ID than `name` has.
 Task<Result<std::shared_ptr<client::Volume>>> open_volume_or_snapshot(client::VolumeCatalog& catalog, ExportName name);
 
-// The only pool that a TLS client may use. A later pool of the same name has another ID.
+// The only pool that the client of a credential or of a pool's socket may use. A later pool of the same name has
+// another ID.
 struct PermittedPool {
   std::string name;
   PoolId pool_id{};
@@ -69,6 +70,7 @@ class Negotiation {
   std::optional<PermittedPool> permitted_pool_;
   uint32_t option_ = 0;
   Buffer payload_;
+  bool uses_tls_ = false;
   bool omits_padding_ = false;
   bool has_structured_replies_ = false;
   std::optional<std::string> allocation_export_;  // The export for which base:allocation was selected.

@@ -22,6 +22,10 @@ class ListeningServer final : public Server {
     return listeners_.emplace_back(*std::move(listener))->get_address();
   }
 
+  void add_pool_connection(std::unique_ptr<Stream> stream, PermittedPool pool) override {
+    add_connection(std::move(stream), /*requires_tls=*/false, std::move(pool));
+  }
+
   void adopt_connection(TransferredConnection connection) override {
     const uint64_t number = ++accepted_count_;
     std::unique_ptr<Stream> stream = connection.stream(context_.runtime);
@@ -45,9 +49,10 @@ class ListeningServer final : public Server {
   [[nodiscard]] size_t get_connection_count() const override { return connections_.size(); }
 
  private:
-  void add_connection(std::unique_ptr<Stream> stream, bool requires_tls) {
+  void add_connection(std::unique_ptr<Stream> stream, bool requires_tls,
+                      std::optional<PermittedPool> pool = std::nullopt) {
     const uint64_t number = ++accepted_count_;
-    connections_.try_emplace(number, context_, std::move(stream), requires_tls,
+    connections_.try_emplace(number, context_, std::move(stream), requires_tls, std::move(pool),
                              [this, number] { erase_connection(number); });
     if (context_.unauthenticated.size() > context_.options.max_unauthenticated_connections) evict_handshake();
   }

@@ -55,6 +55,8 @@ class Server {
   // a pre-shared key whose identity is "POOL" or "POOL+LABEL", and serves only that pool. The whole identity is passed
   // to VolumeCatalog::get_credential_key.
   virtual Result<Address> listen(const Address& address) = 0;
+  // Serves a new client without TLS, to which no pool other than `pool` appears to exist.
+  virtual void add_pool_connection(std::unique_ptr<Stream> stream, PermittedPool pool) = 0;
   // Serves a connection that another server has negotiated.
   virtual void adopt_connection(TransferredConnection connection) = 0;
 

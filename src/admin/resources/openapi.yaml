@@ -542,7 +542,9 @@ components:
     bearerToken:
       type: http
       scheme: bearer
-      description: From `fedpool secret token`. The token from `--read-only` permits only GET.
+      description: >-
+        From `fedpool secret token`. The token from `--read-only` permits only GET. The token from `--pool POOL` permits
+        only the paths `usage`, `volumes` and `snapshots` under /api/v1/pools/POOL, and none in a later pool of that name.
   parameters:
     server: {name: server, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     pool: {name: pool, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}

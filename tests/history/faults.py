@@ -1,6 +1,7 @@
 """The faults of a run. Each public method of Faults is a context manager that holds one fault and yields its impact."""
 
 import itertools
+import math
 import random
 import signal
 import time
@@ -12,7 +13,7 @@ from harness.pools import recover_cluster
 from harness.waiting import wait_for_manager, wait_until
 from history.cluster import Gateway, HistoryDeployment
 from scenario.actions import Actions
-from scenario.deployment import Server
+from scenario.deployment import IopsReduction, Server
 
 HANDOVER_TIMEOUT_S = 1
 # Exceeds the grace period.
@@ -222,9 +223,11 @@ class Faults:
     def lower_declared_iops(self) -> Iterator[Impact]:
         server = self._draw_member()
         generation = server.generation
-        server.generation = replace(generation, iops=generation.iops // 10)
+        reduction = server.iops_reduction = IopsReduction(generation.iops, generation.iops // 10)
+        server.generation = replace(generation, iops=reduction.iops)
         self._actions.restart(server)
         yield Impact()
+        wait_until(lambda: reduction.listing_time < math.inf, f"a listing of {server.name} with iops={reduction.iops}")
         server.generation = generation
         self._actions.restart(server)
 

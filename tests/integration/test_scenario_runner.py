@@ -3,8 +3,10 @@
 import json
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,8 @@ from harness.cli import Cli
 from harness.load import LoadProcess, Workload, make_nbd_uri
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
+from scenario.deployment import IopsReduction, Server
+from scenario.monitor import MAX_GOSSIP_DELAY_S, list_overcommits
 from scenario.report import check_expectations, count_met_windows
 from scenario.runner import validate_event
 from scenario.spec import load_scenario
@@ -41,6 +45,24 @@ def test_scenario_file_is_valid(path: Path) -> None:
 def test_window_scoring(windows: list[tuple[int, int, int]], expected_count: int) -> None:
     keys = ("request_count", "on_time_count", "success_count")
     assert count_met_windows([dict(zip(keys, window, strict=True)) for window in windows]) == expected_count
+
+
+def test_monitor_accepts_the_former_iops_only_until_the_reduction_has_spread() -> None:
+    generation = next(iter(load_scenario(REPOSITORY / "tests/scenarios/smoke.json").generations.values()))
+    server = Server("server-0", replace(generation, iops=100), 0, "", 0, None, iops_reduction=IopsReduction(1000, 100))
+
+    def count_overcommits(granted_iops: int, advertised_iops: int, delay_s: float) -> int:
+        status = {
+            "granted": {"capacity_bytes": 0, "iops": granted_iops},
+            "advertised": {"capacity_bytes": 0, "iops": advertised_iops},
+        }
+        return len(list_overcommits(server, status, time.monotonic() + delay_s))
+
+    assert count_overcommits(500, 1000, 60) == 0
+    assert count_overcommits(1001, 1000, 0) == count_overcommits(500, 1001, 0) == 1
+    assert count_overcommits(101, 100, 0) == 1
+    assert count_overcommits(500, 1000, -60) == 0
+    assert count_overcommits(500, 1000, MAX_GOSSIP_DELAY_S) == 1
 
 
 def test_violated_unmeasured_and_unknown_expectations_fail() -> None:

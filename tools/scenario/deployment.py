@@ -1,6 +1,7 @@
 """The servers and gateways of a run. Every host tracks all servers, and runs the processes of its share."""
 
 import itertools
+import math
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,6 +12,16 @@ from scenario.hosts import HostGroup
 from scenario.spec import Generation, Scenario
 
 JOIN_ADDRESS_COUNT = 4
+
+
+@dataclass
+class IopsReduction:
+    """A restart with fewer IOPS. Listings have the record of the former process until gossip has replaced it."""
+
+    former_iops: int
+    iops: int
+    # The value of time.monotonic() after the first listing with at most `iops`.
+    listing_time: float = math.inf
 
 
 @dataclass
@@ -26,6 +37,7 @@ class Server:
     is_draining: bool = False
     # Partitioned, or on a slow disk.
     is_impaired: bool = False
+    iops_reduction: IopsReduction | None = None
 
     @property
     def is_active(self) -> bool:

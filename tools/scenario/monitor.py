@@ -6,10 +6,11 @@ from collections import Counter
 from contextlib import suppress
 
 from harness.cli import CommandError, JsonObject
-from scenario.deployment import Deployment
+from scenario.deployment import Deployment, Server
 from scenario.spec import MIB, Scenario
 
 MAX_EXPLAINED_POOL_COUNT = 8
+MAX_GOSSIP_DELAY_S = 2
 MAX_POLLED_SERVERS_PER_S = 6000
 
 
@@ -19,6 +20,23 @@ def fill_unknown_fields(pools: dict[str, JsonObject], previous_pools: dict[str, 
     for name, pool in pools.items():
         pool |= {field: previous_pools.get(name, defaults)[field] for field in defaults if pool[field] is None}
     return pools
+
+
+def list_overcommits(server: Server, status: JsonObject, start_time: float) -> list[str]:
+    """Check the status of the server from a listing that began at start_time, a value of time.monotonic()."""
+    limits = {"capacity_bytes": server.generation.capacity_mib * MIB, "iops": server.generation.iops}
+    granted, advertised = status["granted"], status["advertised"]
+    if reduction := server.iops_reduction:
+        if advertised["iops"] <= reduction.iops:
+            reduction.listing_time = min(reduction.listing_time, time.monotonic())
+        elif start_time < reduction.listing_time + MAX_GOSSIP_DELAY_S:
+            limits["iops"] = reduction.former_iops
+    return [
+        f"overcommit: server={server.name} resource={resource} granted={granted[resource]} "
+        f"advertised={advertised[resource]} declared={limit}"
+        for resource, limit in limits.items()
+        if not granted[resource] <= advertised[resource] <= limit
+    ]
 
 
 class Monitor:
@@ -116,9 +134,7 @@ class Monitor:
                 self._managers[name] = pool["manager"]
 
     def _poll_servers(self) -> None:
+        start_time = time.monotonic()
         self.servers = self._deployment.cli.list_servers()
         for name, status in self.servers.items():
-            generation = self._deployment.servers[name].generation
-            for resource, limit in (("capacity_bytes", generation.capacity_mib * MIB), ("iops", generation.iops)):
-                if not status["granted"][resource] <= status["advertised"][resource] <= limit:
-                    self.failures.add(f"overcommit: server={name} resource={resource}")
+            self.failures.update(list_overcommits(self._deployment.servers[name], status, start_time))

@@ -148,7 +148,7 @@ Task<Result<Buffer>> PeerLink::call(uint32_t method_id, std::string body, Durati
   const absl::Cleanup unregister_call = [&] { pending_calls_.erase(header.call_id); };
   if (!is_closed()) co_await call.completed.wait_until(deadline);
   // An occasional call should not cost a second wake-up, only to find the link idle.
-  if (call.response && !is_closed() && !is_answer_expected_ && pending_calls_.size() == 1) {
+  if (call.response && !is_closed() && !is_answer_expected_ && pending_calls_.size() == 1 && !ping_time_) {
     is_idle_ = true;
     liveness_timer_.start_after(kIdleTimeout);
   }
@@ -265,7 +265,8 @@ void PeerLink::schedule_liveness_check() {
 // Counts checks instead of elapsed time, so that a pause of this process does not close the link.
 void PeerLink::check_liveness() {
   const Duration silence = has_received_input() ? scheduler_.get_time() - last_input_time_ : Duration::max();
-  if (!is_answer_expected_ && pending_calls_.empty()) {
+  // Input after a ping does not show that the ping has arrived, and later calls wait for its answer.
+  if (!is_answer_expected_ && pending_calls_.empty() && !ping_time_) {
     if (is_idle_ && silence >= kIdleTimeout && weak_from_this().use_count() == 1) {
       return close(absl::StatusCode::kUnavailable, "the link is idle");
     }

@@ -278,6 +278,21 @@ TEST_P(EndpointTest, UsesSmallSegmentsOnAPathThatDropsLargePackets) {
   EXPECT_OK(call_server(text).status());
 }
 
+TEST_P(EndpointTest, ClosesALinkWhosePingIsLostBeforeItsLastResponse) {
+  network.get_conditions().fragmentation_probability = 0;
+  network.set_mtu(server_process, 1500);
+  ASSERT_OK(call_server());
+  const LinkPtr link = client->get_link(kServerAddress);
+  // The large frame blocks the ping that the slow call causes.
+  handler_delay = 2s;
+  simulation.schedule_callback(100ms,
+                               [&] { link->send_frame({}, Buffer::copy_from(to_bytes(std::string(4096, 'x')))); });
+  ASSERT_OK(call_server());
+  handler_delay = 0s;
+  simulation.advance_time(2 * PeerLink::kSilenceTimeout);
+  EXPECT_OK(call_server());
+}
+
 TEST_P(EndpointTest, QueueingDelayExcludesTheLowestRoundTrip) {
   ASSERT_OK(call_server().status());
   const LinkPtr link = client->get_link(kServerAddress);

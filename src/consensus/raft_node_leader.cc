@@ -144,7 +144,9 @@ void RaftNode::advance_voter_change() {
   const auto is_ready = [&](const proto::ServerRef& server) {
     return is_voter(log_.get_config(), get_server_id(server)) || is_caught_up(get_server_id(server));
   };
-  if (have_requested_voters_answered() && std::all_of(requested_voters_.begin(), requested_voters_.end(), is_ready)) {
+  // A joint config that the present voters cannot commit would only make the next election need more servers.
+  const bool has_quorum = get_confirmed_sequence() >= voter_request_sequence_;
+  if (has_quorum && have_requested_voters_answered() && std::ranges::all_of(requested_voters_, is_ready)) {
     proto::RaftConfig config = log_.get_config();
     config.clear_is_provisional();
     config.mutable_next_voters()->Assign(requested_voters_.begin(), requested_voters_.end());

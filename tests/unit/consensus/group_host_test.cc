@@ -190,6 +190,25 @@ TEST_F(GroupHostTest, DrainBeforeAFailureIsDetectedLeavesARunningMajority) {
   append_text("b");
 }
 
+// A joint config would also need a majority of the new voters for the next election.
+TEST_F(GroupHostTest, LeaderWithoutAQuorumStartsNoVoterChange) {
+  create_group(3, 3);
+  TestServer& leader = wait_for_leader();
+  TestServer& first_voter = get_voter(1);
+  TestServer& second_voter = get_voter(2);
+  // The rebooted voter answers, but cannot finish its recovery without the other one.
+  second_voter.crash_process();
+  first_voter.crash_process();
+  start_server(first_voter);
+  add_servers(3, 3);
+  simulation.advance_time(20s);
+  EXPECT_EQ(find_group(leader)->get_voters().size(), 3);
+
+  for (size_t index = 3; index < servers.size(); ++index) servers[index].crash_process();
+  start_server(second_voter);
+  append_text("b");
+}
+
 TEST_F(GroupHostTest, PauseOfAllServersCausesNoElection) {
   create_group(6, 6);
   const uint64_t term = get_group().get_term();

@@ -6,7 +6,7 @@
 - **Cause:** every pool prefers the new rack for a standby and a voter. The server accepts these beyond half of its space,
   where any member refuses new volumes, and nothing moved them off.
 - **Fix:** a pool whose change does not fit on a few servers moves its replicas, standbys and votes off them, and the command
-  waits 4 s for that. The other servers must be more, and span enough racks. The pool avoids those servers for ten minutes,
+  waits 4 s for that. The other servers must be more, and span enough racks. The pool avoids those servers for ten minutes ([now one](../placement/evicted-voter-stays-away.md)),
   or until a member is silent or draining. If it returns to one, the next change moves it again.
 - **Rejected:** leaving such a server without a command. Seals fill a map for the time of an outage, and every pool would move.
 - **Failed attempt:** a standby first left only for a replacement. With two servers in each of three racks there is none, so

@@ -166,7 +166,8 @@ market::PlacementRequest AuctionRunner::make_request(Kind kind, const std::vecto
   }
   // Only a repair that has found nothing else accepts a late server.
   if (kind.purpose != market::Purpose::kRepair || kind.is_for_standbys || request.escalation == Escalation::kNone) {
-    request.excluded_servers = context_.observations.late_servers.list_excluded_servers(context_.get_time());
+    request.excluded_servers = context_.observations.late_servers.list_excluded_servers(
+        context_.get_time(), kind.is_for_standbys && request.escalation > Escalation::kNone);
     const std::set<ServerId>& evicted_ids = context_.observations.evicted_servers;
     request.excluded_servers.insert(evicted_ids.begin(), evicted_ids.end());
   }

@@ -10,7 +10,8 @@
 namespace fedpool::pool {
 namespace {
 
-constexpr Duration kEvictionDuration = 10min;
+// From the end of the last move. The pool may lack a voter or a standby meanwhile, and a later change evicts again.
+constexpr Duration kEvictionDuration = 1min;
 
 uint64_t compute_catalog_growth(const ReplicatedState& state, const proto::PoolCommand& command) {
   uint64_t old_bytes = 0;

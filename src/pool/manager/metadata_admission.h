@@ -13,7 +13,8 @@ namespace fedpool::pool {
 Status check_metadata_space(ManagerContext& context, const proto::PoolCommand& command,
                             absl::FunctionRef<void(ServerId)> handle_shortage);
 
-// Ends that after some minutes, or as soon as the pool may need the servers because a member is silent or draining.
+// Ends that soon after the last move, or as soon as the pool may need the servers because a member is silent or
+// draining.
 void review_evicted_servers(ManagerContext& context);
 
 }  // namespace fedpool::pool

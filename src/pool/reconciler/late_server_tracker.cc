@@ -13,7 +13,7 @@ constexpr Duration kExclusionTime = 10min;
 void LateServerTracker::add_report(uint64_t gateway_id, const std::set<ServerId>& late_ids,
                                    const std::set<ServerId>& silent_ids, TimePoint now) {
   std::erase_if(gateways_, [&](const auto& entry) { return now > entry.second.report_time + kReportLifetime; });
-  std::erase_if(last_late_times_, [&](const auto& entry) { return now > entry.second + kExclusionTime; });
+  std::erase_if(late_periods_, [&](const auto& entry) { return now > entry.second.end_time + kExclusionTime; });
   Gateway& gateway = gateways_.try_emplace(gateway_id, now).first->second;
   Gateway previous = std::exchange(gateway, {now});
   for (const ServerId server_id : late_ids) {
@@ -23,19 +23,21 @@ void LateServerTracker::add_report(uint64_t gateway_id, const std::set<ServerId>
       const auto late_time = entry.second.late_times.find(server_id);
       return late_time != entry.second.late_times.end() && late_time->second >= kMinLateTime;
     });
-    if (2 * vote_count > gateways_.size()) last_late_times_[server_id] = now;
+    if (2 * vote_count > gateways_.size())
+      late_periods_.try_emplace(server_id, now - kMinLateTime).first->second.end_time = now;
   }
 }
 
 bool LateServerTracker::is_late(ServerId server_id, TimePoint now) const {
-  const auto entry = last_late_times_.find(server_id);
-  return entry != last_late_times_.end() && now <= entry->second + kReportLifetime;
+  const auto entry = late_periods_.find(server_id);
+  return entry != late_periods_.end() && now <= entry->second.end_time + kReportLifetime;
 }
 
-std::set<ServerId> LateServerTracker::list_excluded_servers(TimePoint now) const {
+std::set<ServerId> LateServerTracker::list_excluded_servers(TimePoint now, bool is_for_missing_standby) const {
   std::set<ServerId> server_ids;
-  for (const auto& [server_id, late_time] : last_late_times_) {
-    if (now <= late_time + kExclusionTime) server_ids.insert(server_id);
+  for (const auto& [server_id, period] : late_periods_) {
+    const Duration duration = is_for_missing_standby ? (period.end_time - period.start_time) / 2 : kExclusionTime;
+    if (now <= period.end_time + std::min(duration, kExclusionTime)) server_ids.insert(server_id);
   }
   return server_ids;
 }

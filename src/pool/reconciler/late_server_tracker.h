@@ -20,7 +20,9 @@ class LateServerTracker {
                   TimePoint now);
   [[nodiscard]] bool is_late(ServerId server_id, TimePoint now) const;
   // Returns the servers that were late recently. They should get no new member, although their reports have ended.
-  [[nodiscard]] std::set<ServerId> list_excluded_servers(TimePoint now) const;
+  // Only a member shows whether a server has recovered. With `is_for_missing_standby`, which copies no data, the
+  // exclusion therefore lasts only half as long as the server has been late.
+  [[nodiscard]] std::set<ServerId> list_excluded_servers(TimePoint now, bool is_for_missing_standby = false) const;
 
  private:
   struct Gateway {
@@ -28,8 +30,13 @@ class LateServerTracker {
     std::map<ServerId, Duration> late_times;
   };
 
+  struct LatePeriod {
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
   std::map<uint64_t, Gateway> gateways_;
-  std::map<ServerId, TimePoint> last_late_times_;
+  std::map<ServerId, LatePeriod> late_periods_;  // A period includes interruptions that are shorter than an exclusion.
 };
 
 }  // namespace fedpool::pool

@@ -332,6 +332,8 @@ void place_shard(ShardEditor& editor) {
     }
     demand.shard.standby_count = copies > 1 && standbys.empty() ? 1 : 0;
   } else if (editor.get_observations().are_usable(replicas) && editor.get_observations().are_usable(standbys)) {
+    // A later auction may have placed a replica on the server of a standby. update_standbys() releases the others.
+    standbys = select_standbys(standbys, replicas);
     editor.set_config(replication::make_initial_config(state.get_pool_id(), editor.get_index(),
                                                        editor.make_members(replicas), editor.make_members(standbys)));
   }

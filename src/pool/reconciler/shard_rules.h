@@ -34,6 +34,8 @@ void update_ledgers(ShardEditor& editor);
 // While the header has a previous target: records whether the shard meets the new one, and its provisional amounts.
 void measure_target_progress(const ShardEditor& editor);
 
+// Returns one candidate in a further rack or, if there is none, the first one beside each replica.
+RecordList select_standbys(const RecordList& candidates, const RecordList& replicas);
 // Returns the replica that should acquire the IOPS for a further share of the reads, or nullptr.
 const proto::GrantRecord* find_read_share_receiver(const ShardEditor& editor);
 

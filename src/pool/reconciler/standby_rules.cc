@@ -8,19 +8,6 @@ namespace {
 
 constexpr Duration kSilentStandbySyncInterval = 1min;
 
-// Returns one candidate in a further rack or, if there is none, the first one beside each replica.
-RecordList select_standbys(const RecordList& candidates, const RecordList& replicas) {
-  RecordList selected;
-  if (replicas.size() < 2) return selected;
-  for (const proto::GrantRecord* candidate : candidates) {
-    if (!has_rack(replicas, candidate->server())) return {candidate};
-    if (!has_server(replicas, candidate->server()) && !has_rack(selected, candidate->server())) {
-      selected.push_back(candidate);
-    }
-  }
-  return selected;
-}
-
 // The shard needs the standby's vote or its copies while a replica is behind.
 bool can_drop_standby(const ShardEditor& editor, const proto::GrantRecord& standby) {
   const Observations& observations = editor.get_observations();
@@ -104,6 +91,18 @@ void sync_for_silent_standbys(ShardEditor& editor) {
 }
 
 }  // namespace
+
+RecordList select_standbys(const RecordList& candidates, const RecordList& replicas) {
+  RecordList selected;
+  if (replicas.size() < 2) return selected;
+  for (const proto::GrantRecord* candidate : candidates) {
+    if (!has_rack(replicas, candidate->server())) return {candidate};
+    if (!has_server(replicas, candidate->server()) && !has_rack(selected, candidate->server())) {
+      selected.push_back(candidate);
+    }
+  }
+  return selected;
+}
 
 void update_standbys(ShardEditor& editor) {
   sync_for_silent_standbys(editor);

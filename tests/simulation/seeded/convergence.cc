@@ -186,6 +186,9 @@ void log_cluster_state(RunContext& context) {
       log_info("state of {}/{:x}: group_id={:016x} term={} applied_index={} leader={} voters:{}", server->get_name(),
                server->get_instance()->get_ref().server_id() >> 56, to_number(group_id), group->get_term(),
                group->get_applied_index(), group->get_leader().value_or(proto::ServerRef()).name(), voters);
+      const auto layout = server->get_instance()->get_pool_layout(PoolId{to_number(group_id)});
+      if (!layout || !group->is_leader()) continue;
+      for (const proto::ShardConfig& config : layout->shards()) log_info("state of {}", describe_config(config));
     }
     for (const auto& [grant_id, grant] : server->get_instance()->get_ledger().get_grants()) {
       const auto status =

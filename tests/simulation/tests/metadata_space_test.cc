@@ -224,6 +224,21 @@ TEST(MetadataSpace, PoolLeavesAFullServerForANewVolume) {
   }
 }
 
+// Five voters in three racks do not recover from a power loss without one rack.
+TEST(MetadataSpace, PoolRegainsItsSixthVoterSoonAfterItHasLeftAFullServer) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .hardware = {.device_bytes = 128 * kMiB}});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 8 * kMiB, .iops = 10, .volume_bytes = kMiB});
+  store::Store& store = list_voters(cluster, pool_id).back()->get_instance()->get_store();
+  fill_metadata(cluster, store, store.get_metadata_space_bytes() * 3 / 5);
+  cluster.advance_time(50s);
+  for (const std::string name : {"first", "second"}) {
+    ASSERT_OK(cluster.run_task(cluster.get_admin().create_volume("db", name, kMiB)));
+    ASSERT_EQ(list_voters(cluster, pool_id).size(), 5);
+    ASSERT_TRUE(cluster.wait_until([&] { return list_voters(cluster, pool_id).size() == 6; }, 2min, 1s));
+    cluster.advance_time(50s);
+  }
+}
+
 TEST(MetadataSpace, ReplicaWithoutSpaceForItsSealsMoves) {
   LoadedCluster cluster({.rack_count = 5, .servers_per_rack = 1, .hardware = {.device_bytes = 128 * kMiB}});
   const PoolId pool_id = cluster.create_pool(kSmallPool);

@@ -20,6 +20,37 @@ TEST(MtuBlackHole, GatewayPortCausesNoError) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+// The gateway cannot reach the rack of a replica, so the shards move to the other two racks.
+struct LateRack : testing::Test {
+  LateRack() {
+    cluster.advance_time(5s);
+    for (const SimulatedServer* server : cluster.list_rack_servers(cluster.get_plain_member(pool_id).get_rack()))
+      late_servers.push_back(&server->get_process());
+    cluster.get_network().partition({&cluster.get_gateways().front().get_process()}, late_servers);
+    cluster.advance_time(2min);
+    EXPECT_GT(cluster.get_counters(pool_id).completed_move_count(), 0);
+  }
+
+  LoadedCluster cluster{{.rack_count = 3}};
+  PoolId pool_id = cluster.create_loaded_pool({.copy_count = 2});
+  ProcessList late_servers;
+};
+
+TEST_F(LateRack, RegainsTheVotingStandbysOfTwoCopiesSoonAfterItsRecovery) {
+  cluster.get_network().heal_all();
+  cluster.advance_time(90s);
+  EXPECT_THAT(cluster.get_pool_status(pool_id).warnings(), testing::IsEmpty());
+}
+
+TEST_F(LateRack, IsTriedLessOftenWhileItStaysLate) {
+  const auto get_config_number = [&] { return cluster.get_pool_layout(pool_id).shards(0).number(); };
+  cluster.advance_time(10min);
+  const uint64_t config_number = get_config_number();
+  cluster.advance_time(5min);
+  // A trial of each of the two servers takes six configs.
+  EXPECT_LE(get_config_number() - config_number, 12);
+}
+
 struct LateServer : testing::Test {
   LateServer() { cluster.advance_time(5s); }
 

@@ -45,5 +45,14 @@ TEST_F(LateServerTrackerTest, ExcludesAServerForSomeTimeAfterItsLastReport) {
   EXPECT_THAT(tracker.list_excluded_servers(now + 10min), testing::IsEmpty());
 }
 
+TEST_F(LateServerTrackerTest, ExcludesAServerFromMissingStandbysForHalfAsLongAsItWasLate) {
+  add_reports(20s, 3);
+  add_reports(1min, 0);
+  EXPECT_THAT(tracker.list_excluded_servers(now, /*is_for_missing_standby=*/true), testing::IsEmpty());
+  add_reports(20s, 3);
+  EXPECT_THAT(tracker.list_excluded_servers(now + 45s, true), testing::ElementsAre(kServerId));
+  EXPECT_THAT(tracker.list_excluded_servers(now + 55s, true), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace fedpool::pool

@@ -18,14 +18,18 @@ class Reconciler : public testing::Test {
  protected:
   void SetUp() override { create_shard({1, 2, 3}); }
 
-  void create_shard(const std::vector<uint64_t>& replica_numbers) {
+  void plan_shard(size_t copy_count) {
     proto::PoolCommand command;
     command.mutable_header()->set_phase(proto::PoolHeader::ACTIVE);
-    command.mutable_header()->mutable_target()->set_copies(replica_numbers.size());
+    command.mutable_header()->mutable_target()->set_copies(copy_count);
     *command.mutable_plan() = plan_shards(kTiB, 1, {});
     apply_command(command);
     observations_.shards.resize(1);
     observations_.rack_count = 6;
+  }
+
+  void create_shard(const std::vector<uint64_t>& replica_numbers) {
+    plan_shard(replica_numbers.size());
     commit_intents(run_pass().demands, replica_numbers, {4});
     run_until_stable();
     ASSERT_EQ(get_config().standbys_size(), 1);
@@ -319,6 +323,24 @@ TEST_F(TwoCopyReconciler, SilentStandbyStaysUntilBothReplicasHaveSynchronized) {
   report_sync({1, 2});
   run_until_stable();
   EXPECT_FALSE(has_old_standby());
+}
+
+struct UnplacedReconciler : Reconciler {
+  void SetUp() override { plan_shard(2); }
+};
+
+// The loss of that one disk would look like the loss of a majority.
+TEST_F(UnplacedReconciler, FirstConfigHasNoStandbyOnTheServerOfAReplica) {
+  commit_intents(run_pass().demands, {1}, {4});
+  const std::vector<Demand> demands = run_pass().demands;
+  proto::Grant grant = demands.at(0).shard.grant;
+  grant.set_grant_id(5);
+  apply_command(make_intent_command(state_, demands, std::array{market::Assignment{get_member(4).peer.server, grant}}));
+  run_until_stable();
+  ASSERT_EQ(get_config().replicas_size(), 2);
+  EXPECT_THAT(get_config().standbys(), IsEmpty());
+  EXPECT_EQ(get_config().no_standby_number(), get_config().converged_number());
+  EXPECT_FALSE(get_member(4).grants.contains(GrantId{4}));
 }
 
 TEST_F(Reconciler, CommandFromAnEarlierRevisionIsRefused) {

@@ -25,6 +25,7 @@ constexpr Duration kMaxBackgroundRequestTime = 6ms;
 constexpr int kBackgroundRequestsPerP99 = 4;
 // Repair and maintenance start this long before the device is idle. Otherwise each late wake-up loses device time.
 constexpr Duration kBackgroundLeadTime = 1ms;
+constexpr Duration kMaxMaintenanceLeadTime = 20ms;
 constexpr double kBusyUtilization = 0.1;
 // On a busy device a write waits for others, because the store commits concurrent writes in one device operation.
 constexpr double kMinBatchingUtilization = 0.45;
@@ -65,8 +66,6 @@ constexpr Duration kDefaultP99 = 100ms;
 TokenBucket make_grant_bucket(double iops, double write_surcharge = 0) {
   return {iops, iops > 0 ? kGrantBurstUnits * (1 + write_surcharge) + iops * kGrantBurstSeconds : 0};
 }
-
-Duration get_lead_time(Tier tier) { return tier == kBestEffort ? Duration::zero() : kBackgroundLeadTime; }
 
 struct Pool {
   PoolShare share{.p99 = kDefaultP99};
@@ -311,6 +310,12 @@ class DeadlineShaper final : public Shaper {
 
   // A permit covers its operation before it reaches the device; the meter also sees the operations without a permit.
   [[nodiscard]] Duration get_pending_time() const { return std::max(permitted_time_, meter_.get_pending_time()); }
+
+  // Maintenance must keep up with the tenants' writes, so it queues enough to last until this thread runs again.
+  [[nodiscard]] Duration get_lead_time(Tier tier) const {
+    if (tier != kMaintenance) return tier == kBestEffort ? Duration::zero() : kBackgroundLeadTime;
+    return std::min(kMaxMaintenanceLeadTime, kBackgroundLeadTime + 2 * scheduler_.get_scheduling_delay());
+  }
 
   // By Little's law, the device is full when the service time in flight equals its idle latency.
   [[nodiscard]] bool has_window_capacity(Tier tier) const {

@@ -76,6 +76,16 @@ struct ShapedDevice {
     }
   }
 
+  // For kRunTime, the process runs for 100 us after each `pause_time`.
+  void run_with_pauses(Duration pause_time) {
+    for (Duration time = 0s; time < kRunTime; time += pause_time + 100us) {
+      process.pause();
+      simulation.advance_time(pause_time);
+      process.resume();
+      simulation.advance_time(100us);
+    }
+  }
+
   simulation::Simulation simulation;
   simulation::SimulatedProcess& process = simulation.add_process("server");
   simulation::SimulatedDevice backing{process};
@@ -165,15 +175,17 @@ TEST(Shaper, QueuedTenantRequestsFinishBeforeTheTimeoutWhileGrantsSaturateTheDev
   }
 }
 
+TEST(Shaper, MaintenanceFillsTheDeviceWhileTheProcessWaitsForAProcessor) {
+  ShapedDevice device;
+  device.tasks.spawn(device.run_maintenance());
+  device.run_with_pauses(5ms);
+  EXPECT_GT(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 950);
+}
+
 TEST(Shaper, RepairSlowsDownOnlyWhileTheProcessWaitsForAProcessor) {
   ShapedDevice device;
   const Latencies& latencies = device.start_closed_loop(kOtherPool, IoClass::kRepair, 16);
-  for (Duration time = 0s; time < kRunTime; time += 1100us) {
-    device.process.pause();
-    device.simulation.advance_time(1ms);
-    device.process.resume();
-    device.simulation.advance_time(100us);
-  }
+  device.run_with_pauses(1ms);
   const double contended_iops = get_iops(latencies);
   EXPECT_GT(contended_iops, 150);
   EXPECT_LT(contended_iops, 300);

@@ -53,3 +53,23 @@ as unreadable blocks, and with them acknowledged writes.
   random first writes stopped reserving cells, and a scan cost 1.58 instead of 0.95.
 - **That nothing stays in the log.** A crash leaves blocks there, and so does a link. They would have filled it for good. `LogEvacuator` moves them.
   It first failed silently under a small memory limit, because a move needs its index page until the relocation.
+
+## The lasting overload on a host that is short of processor time
+
+Reproduced in **simulated** time: `mixed_sizes --log-devices --environment '{"core_count": 1}'`, with the fault after 2 s. No request is late before the fault.
+The start of the repair saturates the processors for a second, and the fleet then never recovers. The late writes got their permits at once and spent
+0.2 to 1.2 s in the store, waiting for blocks of the log.
+
+The shaper started a write-back at most 1 ms before the disk would be idle, and allowed only the disk's own parallelism. A thread that runs every 5 ms
+thus wrote back at 40% of the disk's rate, where 70% to 90% were needed. The delayed writes were hedged and retried, which kept the processors saturated.
+The lead time of write-backs now grows by twice the thread's scheduling delay, up to 20 ms. Repair and scrub keep theirs, because they can wait.
+
+| Lead time | Late requests in the 2 s after the repair starts | In the following 11 s | Longest request |
+|---|---|---|---|
+| 1 ms | 17,539 | 95,000, until the load ends | 13 s |
+| **Plus twice the mean scheduling delay** | 6,449 | 11 | 710 ms |
+| Twice the larger of the mean and the latest | 6,724 | 8 | 716 ms |
+| Four times that | 7,236 | 6 | 578 ms |
+
+The first second remains: the configs, fences and synchronizations of the repair need more than the 15% of the processors that this scenario leaves idle.
+Stalls alone (10% of the time, 10 ms each, two cores a rack) caused no lasting overload. The change has not been run on real processes on a starved host.

@@ -19,6 +19,7 @@
 #include "membership/server_record.h"
 #include "pool/snapshots/snapshots.pb.h"
 #include "pool/state/catalog_commands.h"
+#include "pool/state/retention.h"
 #include "pool/status_relay.h"
 #include "pool/writers.pb.h"
 #include "replication/volume_layout.h"
@@ -452,9 +453,20 @@ Task<Status> AdminClient::resize_volume(std::string pool_name, std::string volum
 }
 
 Task<Status> AdminClient::delete_volume(std::string pool_name, std::string volume_name, bool is_forced,
-                                        std::string* warning) {
+                                        std::string* warning, std::optional<Duration> retention) {
   proto::DeleteVolumeRequest request;
+  if (retention) {
+    request.set_retention_ms(*retention / 1ms);
+    FEDPOOL_CO_RETURN_IF_ERROR(pool::validate_retention(request.retention_ms()));
+  }
   request.set_is_forced(is_forced);
+  request.set_name(volume_name);
+  request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
+  co_return (co_await call_manager(pool_name, request, warning)).status();
+}
+
+Task<Status> AdminClient::restore_volume(std::string pool_name, std::string volume_name, std::string* warning) {
+  proto::RestoreVolumeRequest request;
   request.set_name(volume_name);
   request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   co_return (co_await call_manager(pool_name, request, warning)).status();

@@ -41,6 +41,7 @@ struct VolumeInfo {
   uint64_t max_bandwidth = 0;
   pool::LabelList labels;
   std::optional<proto::ExclusiveState> exclusive;
+  std::optional<proto::VolumeRetention> retention;
 
   // By pool name and volume name.
   bool operator<(const VolumeInfo& other) const {
@@ -52,10 +53,15 @@ struct VolumeInfo {
 VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
   const ExportName name{pool.name(), volume.name(),
                         make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
-  return {pool.name(),         volume.name(),
-          volume.size_bytes(), name.to_string(),
-          volume.max_iops(),   volume.max_bandwidth(),
-          volume.labels(),     volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt};
+  return {pool.name(),
+          volume.name(),
+          volume.size_bytes(),
+          name.to_string(),
+          volume.max_iops(),
+          volume.max_bandwidth(),
+          volume.labels(),
+          volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt,
+          volume.has_retention() ? std::optional(volume.retention()) : std::nullopt};
 }
 
 struct VolumeUsage {
@@ -230,7 +236,7 @@ class AdminClient {
   // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size or limit.
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
                                             std::string* warning = nullptr, proto::VolumeSettings settings = {});
-  // In the next five methods, `volume_name` may end with "/ID", as an ExportName does.
+  // In the next seven methods, `volume_name` may end with "/ID", as an ExportName does.
   // See proto::ReleaseVolumeRequest.
   Task<Status> release_volume(std::string pool_name, std::string volume_name, std::string gateway_name,
                               bool is_cancelled = false, std::string* warning = nullptr);
@@ -238,8 +244,10 @@ class AdminClient {
                           std::string* warning = nullptr);
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
                              std::string* warning = nullptr);
+  // With `retention`, the volume can be restored for that long. Without, a retained volume is deleted for good.
   Task<Status> delete_volume(std::string pool_name, std::string volume_name, bool is_forced = false,
-                             std::string* warning = nullptr);
+                             std::string* warning = nullptr, std::optional<Duration> retention = std::nullopt);
+  Task<Status> restore_volume(std::string pool_name, std::string volume_name, std::string* warning = nullptr);
   Task<Result<VolumeDetails>> get_volume_details(std::string pool_name, std::string volume_name);
   Task<Result<VolumeInfo>> get_volume(std::string pool_name, std::string volume_name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);

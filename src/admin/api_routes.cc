@@ -268,7 +268,11 @@ Reply release_volume(const ApiCall& call) {
 
 Reply delete_volume(const ApiCall& call) {
   co_return make_response(
-      co_await call.admin.delete_volume(call.names[0], call.names[1], call.is_forced, call.warning));
+      co_await call.admin.delete_volume(call.names[0], call.names[1], call.is_forced, call.warning, call.retention));
+}
+
+Reply restore_volume(const ApiCall& call) {
+  co_return make_response(co_await call.admin.restore_volume(call.names[0], call.names[1], call.warning));
 }
 
 ExportName get_snapshot_name(const ApiCall& call) {
@@ -415,7 +419,8 @@ std::span<const ApiRoute> get_api_routes() {
        change_volume,
        {},
        {"size_bytes", "max_iops", "max_bandwidth", "labels", "exclusive"}},
-      {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume, {}, {}, {"force"}},
+      {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}", delete_volume, {}, {}, {"force", "retain_s"}},
+      {"POST", "/api/v1/pools/{pool}/volumes/{volume}/restore", restore_volume},
       {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}", release_volume<false>},
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}", release_volume<true>},
       {"GET", "/api/v1/pools/{pool}/snapshots", list_snapshots},

@@ -29,6 +29,7 @@ struct ApiCall {
   bool is_forced = false;
   bool is_summary = false;
   uint32_t since_s = kDefaultSloDuration / 1s;
+  std::optional<Duration> retention;
   Page page;
   std::string* warning = nullptr;  // Becomes a header of the response.
 };

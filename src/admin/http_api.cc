@@ -83,6 +83,7 @@ Status parse_query_value(const std::string& name, const std::string& text, ApiCa
   }
   if (name == "limit") call.page.limit = number;
   if (name == "since_s") call.since_s = number;
+  if (name == "retain_s") call.retention = std::chrono::seconds(number);
   return absl::OkStatus();
 }
 
@@ -110,6 +111,7 @@ Status replace_flag_names(const Status& status) {
                                                       {" --max-bandwidth", " max_bandwidth"},
                                                       {" --snapshot-limit", " snapshot_limit_bytes"},
                                                       {" --size", " size_bytes"},
+                                                      {" --retain", " retain_s"},
                                                       {" --duration", " duration_ms"},
                                                       {" --force", " force=true"}});
   return {status.code(), message.substr(1)};

@@ -210,6 +210,10 @@ Json make_json(const VolumeInfo& volume) {
     document["holder"] = exclusive->holder().empty() ? Json() : Json(exclusive->holder());
     document["released_gateways"] = exclusive->released_gateways();
   }
+  if (const auto& retention = volume.retention) {
+    document["retention"] = {{"deletion_time", format_unix_seconds(retention->deletion_unix_ms() / 1000)},
+                             {"remaining_s", divide_rounding_up(retention->remaining_ms(), 1000)}};
+  }
   return document;
 }
 

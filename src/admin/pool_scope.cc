@@ -14,6 +14,7 @@ Status check_pool_scope(const PoolScope& pool, const ApiRoute& route, const std:
       "PUT /api/v1/pools/{pool}/volumes/{volume}",
       "PATCH /api/v1/pools/{pool}/volumes/{volume}",
       "DELETE /api/v1/pools/{pool}/volumes/{volume}",
+      "POST /api/v1/pools/{pool}/volumes/{volume}/restore",
       "PUT /api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}",
       "DELETE /api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}",
       "GET /api/v1/pools/{pool}/snapshots",

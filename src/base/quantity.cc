@@ -48,7 +48,10 @@ constexpr auto kDurationUnits = std::to_array<Unit>({{"ns", 1},
                                                      {"minutes", 60e9},
                                                      {"h", 3600e9},
                                                      {"hour", 3600e9},
-                                                     {"hours", 3600e9}});
+                                                     {"hours", 3600e9},
+                                                     {"d", 86400e9},
+                                                     {"day", 86400e9},
+                                                     {"days", 86400e9}});
 
 struct Quantity {
   std::string number;

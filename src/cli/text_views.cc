@@ -15,6 +15,7 @@
 #include "pool/snapshots/snapshot_space.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/state/late_requests.h"
+#include "pool/state/retention.h"
 
 namespace fedpool::cli {
 namespace {
@@ -145,6 +146,10 @@ void add_limit_row(Table& summary, uint64_t max_iops, uint64_t max_bandwidth) {
 void add_late_rows(Table& summary, const std::string& title, const proto::LateRequests& late) {
   for (const proto::LateCause cause : pool::list_late_causes(late))
     summary.add_row({title, pool::describe_late_cause(late, cause)});
+}
+
+std::string describe_retention(const proto::VolumeRetention& retention) {
+  return "retained for about " + pool::format_retention(retention.remaining_ms());
 }
 
 }  // namespace
@@ -348,7 +353,8 @@ std::string format_text(const std::vector<proto::PoolEvent>& events) {
 std::string format_text(const std::vector<admin::VolumeInfo>& volumes) {
   Table table({"NAME", ">SIZE", "EXPORT"});
   for (const admin::VolumeInfo& volume : volumes) {
-    table.add_row({volume.pool_name + "/" + volume.volume_name, format_size(volume.size_bytes), volume.export_name});
+    table.add_row({volume.pool_name + "/" + volume.volume_name, format_size(volume.size_bytes),
+                   volume.retention ? "deleted, " + describe_retention(*volume.retention) : volume.export_name});
   }
   return table.format_rows();
 }
@@ -369,6 +375,10 @@ std::string format_text(const admin::VolumeDetails& details) {
   Table summary({"", ""});
   summary.add_row({"Volume", details.volume.pool_name + "/" + details.volume.volume_name});
   summary.add_row({"Size", format_size(details.volume.size_bytes)});
+  if (const auto& retention = details.volume.retention) {
+    summary.add_row({"Deleted", admin::format_unix_seconds(retention->deletion_unix_ms() / 1000) + ", " +
+                                    describe_retention(*retention)});
+  }
   add_limit_row(summary, details.volume.max_iops, details.volume.max_bandwidth);
   if (const auto& exclusive = details.volume.exclusive) {
     summary.add_row({"Exclusive", exclusive->holder().empty() ? "no holder" : "held by " + exclusive->holder()});

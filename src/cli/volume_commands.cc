@@ -4,6 +4,7 @@
 #include "cli/limit_parameters.h"
 #include "cli/session.h"
 #include "cli/vhost_sockets.h"
+#include "pool/state/retention.h"
 
 namespace fedpool::cli {
 namespace {
@@ -84,9 +85,22 @@ Task<Status> list_usage(Session session) {
 
 Task<Status> delete_volume(Session session) {
   const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
+  const Arguments& arguments = session.arguments;
+  const auto retention =
+      arguments.contains("--retain") ? std::optional(arguments.get_duration("--retain")) : std::nullopt;
   co_return print_on_success(
-      co_await session.admin.delete_volume(names[0], names[1], session.arguments.is_enabled("--force")),
-      "Volume {}/{} deleted", names[0], names[1]);
+      co_await session.admin.delete_volume(names[0], names[1], arguments.is_enabled("--force"), nullptr, retention),
+      "Volume {}/{} deleted{}", names[0], names[1],
+      retention ? "; 'fedpool volume restore' undoes that for " + pool::format_retention(*retention / 1ms) : "");
+}
+
+Task<Status> restore_volume(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.restore_volume(names[0], names[1]));
+  if (session.arguments.is_enabled("--json")) co_return co_await show_volume(session);
+  print_line("Volume {}/{} restored", names[0], names[1]);
+  co_await print_export_name(session, names);
+  co_return absl::OkStatus();
 }
 
 }  // namespace
@@ -162,11 +176,21 @@ CommandGroup make_volume_commands() {
         .run = run_in_session<release_volume>},
        {.name = "delete",
         .summary = "Delete a volume with its data and snapshots",
-        .details = "This cannot be undone. Refused while a snapshot is held, or a gateway reports the volume as "
+        .details = "Without --retain, this cannot be undone, and ends a retention too. Refused while a snapshot is "
+                   "held, or a gateway reports the volume as "
                    "attached; a client that is "
                    "disconnected does not count.",
-        .parameters = {export_name, {.name = "--force", .help = "Delete even if it is attached"}},
-        .run = run_in_session<delete_volume>}}};
+        .parameters = {export_name,
+                       {.name = "--force", .help = "Delete even if it is attached"},
+                       {.name = "--retain",
+                        .type = ValueType::kDuration,
+                        .help = "Keep its name, space and snapshots for at least this long, for 'volume restore'"}},
+        .run = run_in_session<delete_volume>},
+       {.name = "restore",
+        .summary = "Undo 'volume delete --retain'",
+        .details = "The volume keeps its export name, settings and snapshots. Succeeds if it is not deleted.",
+        .parameters = {export_name, make_json_parameter()},
+        .run = run_in_session<restore_volume>}}};
 }
 
 }  // namespace fedpool::cli

@@ -7,6 +7,7 @@
 #include "client/snapshot/snapshot_tasks.h"
 #include "client/snapshot/striped_snapshot.h"
 #include "client/volume/striped_volume.h"
+#include "pool/state/retention.h"
 #include "runtime/parallel.h"
 #include "runtime/step_queue.h"
 
@@ -27,6 +28,10 @@ std::string get_unique_id(const PoolFinder::Lookup& lookup) {
 
 bool has_volume(const PoolFinder::Lookup& lookup, const ExportName& name) {
   return lookup.volume && (name.unique_id.empty() || name.unique_id == get_unique_id(lookup));
+}
+
+bool has_size(const PoolFinder::Lookup& lookup, const ExportName& name, uint64_t size_bytes) {
+  return has_volume(lookup, name) && lookup.volume->size_bytes() >= size_bytes;
 }
 
 const proto::VolumeSnapshot* find_ready_snapshot(const proto::VolumeLayout& volume, const std::string& name) {
@@ -50,11 +55,18 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
 
   Task<Result<std::shared_ptr<Volume>>> open_volume(ExportName name) override {
     FEDPOOL_CO_RETURN_IF_ERROR(check_export_name(name));
-    co_return co_await find_volume(std::move(name), nullptr);
+    const Result<PoolFinder::Lookup> lookup = co_await find_volume(name, nullptr);
+    if (!lookup.ok()) co_return lookup.status();
+    co_return co_await open_tenant_volume(name, *lookup);
   }
 
   Task<Result<std::shared_ptr<Volume>>> reopen_volume(ExportName name, uint64_t size_bytes) override {
-    co_return co_await find_known_volume(std::move(name), size_bytes);
+    const VolumePtr known = get_known_volume(name, size_bytes);
+    if (known && !known->get_claim().get_record().is_retained()) co_return known;
+    const Result<PoolFinder::Lookup> lookup = co_await find_volume(
+        name, [&](const auto& found) { return has_size(found, name, size_bytes) && !found.volume->has_retention(); });
+    if (!lookup.ok()) co_return lookup.status();
+    co_return co_await open_tenant_volume(name, *lookup);
   }
 
   Task<Result<std::shared_ptr<Snapshot>>> open_snapshot(ExportName name, std::string snapshot_name) override {
@@ -64,7 +76,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     };
     const Result<PoolFinder::Lookup> lookup = co_await pools_.find_pool(name.pool_name, name.volume_name, has_snapshot);
     if (!lookup.ok()) co_return lookup.status();
-    Result<VolumePtr> volume = co_await open_found_volume(name, *lookup);
+    Result<VolumePtr> volume = co_await open_tenant_volume(name, *lookup);
     if (!volume.ok()) co_return volume.status();
     const proto::VolumeSnapshot* snapshot = find_ready_snapshot(*lookup->volume, snapshot_name);
     if (snapshot == nullptr) {
@@ -114,6 +126,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     if (pool_id && *pool_id != PoolId{layout->pool_id()}) co_return absl::NotFoundError("the pool is deleted");
     std::vector<std::string> names;
     for (const proto::VolumeLayout& volume : layout->volumes()) {
+      if (volume.has_retention()) continue;
       const std::string unique_id = make_unique_volume_id(PoolId{layout->pool_id()}, VolumeId{volume.volume_id()});
       names.push_back(requires_volume_id_ ? volume.name() + "/" + unique_id : volume.name());
     }
@@ -191,22 +204,32 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     return has_volume(lookup, name) && !is_outdated(lookup, name);
   }
 
-  Task<Result<VolumePtr>> find_known_volume(ExportName name, uint64_t size_bytes) {
+  [[nodiscard]] VolumePtr get_known_volume(const ExportName& name, uint64_t size_bytes) const {
     const auto known = volumes_.find({name.pool_name, name.volume_name});
-    if (known != volumes_.end() && known->second->get_unique_id() == name.unique_id &&
-        known->second->get_size_bytes() >= size_bytes) {
-      co_return known->second;
-    }
-    co_return co_await find_volume(
-        name, [&](const auto& found) { return has_volume(found, name) && found.volume->size_bytes() >= size_bytes; });
+    const bool is_usable = known != volumes_.end() && known->second->get_unique_id() == name.unique_id &&
+                           known->second->get_size_bytes() >= size_bytes;
+    return is_usable ? known->second : nullptr;
   }
 
-  Task<Result<VolumePtr>> find_volume(ExportName name, PoolFinder::Predicate is_final) {
-    const auto is_found = [&](const PoolFinder::Lookup& found) { return is_current_volume(found, name); };
+  Task<Result<VolumePtr>> find_known_volume(ExportName name, uint64_t size_bytes) {
+    if (VolumePtr known = get_known_volume(name, size_bytes)) co_return known;
     const Result<PoolFinder::Lookup> lookup =
-        co_await pools_.find_pool(name.pool_name, name.volume_name, is_found, std::move(is_final));
+        co_await find_volume(name, [&](const auto& found) { return has_size(found, name, size_bytes); });
     if (!lookup.ok()) co_return lookup.status();
     co_return co_await open_found_volume(name, *lookup);
+  }
+
+  Task<Result<PoolFinder::Lookup>> find_volume(const ExportName& name, PoolFinder::Predicate is_final) {
+    const auto is_found = [&](const PoolFinder::Lookup& found) { return is_current_volume(found, name); };
+    co_return co_await pools_.find_pool(name.pool_name, name.volume_name, is_found, std::move(is_final));
+  }
+
+  // As open_found_volume(), which suffices for a task.
+  Task<Result<VolumePtr>> open_tenant_volume(const ExportName& name, const PoolFinder::Lookup& lookup) {
+    Result<VolumePtr> volume = co_await open_found_volume(name, lookup);
+    if (!volume.ok()) co_return volume;
+    FEDPOOL_CO_RETURN_IF_ERROR(pool::check_not_retained(name.pool_name, *lookup.volume));
+    co_return volume;
   }
 
   Task<Result<VolumePtr>> open_found_volume(const ExportName& name, const PoolFinder::Lookup& lookup) {

@@ -49,7 +49,8 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
                          proto::GetPoolLayoutRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest,
                          proto::ReportMemberRequest, proto::MoveGrantRequest, proto::ReduceGrantsRequest,
                          proto::ResolveNamesRequest, proto::RelayTrafficRequest, proto::ReportQuorumReturnRequest,
-                         proto::RecordPoolDeletionRequest, proto::SetVolumeRequest, proto::ReleaseVolumeRequest>(
+                         proto::RecordPoolDeletionRequest, proto::SetVolumeRequest, proto::ReleaseVolumeRequest,
+                         proto::RestoreVolumeRequest>(
           server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
   registrations_.push_back(
       server.endpoint.serve<proto::ReportTrafficRequest>(std::bind_front(&PoolService::handle_report, this)));

@@ -11,6 +11,7 @@ inline proto::WriterRecord make_writer_record(uint64_t revision, const proto::Vo
   proto::WriterRecord record;
   record.set_revision(revision);
   if (volume.has_exclusive()) record.set_holder(volume.exclusive().holder());
+  record.set_is_retained(volume.has_retention());
   return record;
 }
 
@@ -19,6 +20,7 @@ inline void merge_writer_record(proto::WriterRecord& known, const proto::WriterR
 }
 
 inline bool admits_writer(const proto::WriterRecord& record, std::string_view gateway_name) {
+  if (record.is_retained()) return false;
   return !record.has_holder() || (!gateway_name.empty() && record.holder() == gateway_name);
 }
 

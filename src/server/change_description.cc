@@ -98,7 +98,12 @@ Description describe_request(const proto::ResizeVolumeRequest& request) {
 }
 
 Description describe_request(const proto::DeleteVolumeRequest& request) {
-  return fmt::format("volume delete force={} volume={}", request.is_forced(), request.name());
+  return fmt::format("volume delete force={} volume={}{}", request.is_forced(), request.name(),
+                     request.retention_ms() == 0 ? "" : fmt::format(" retention_ms={}", request.retention_ms()));
+}
+
+Description describe_request(const proto::RestoreVolumeRequest& request) {
+  return "volume restore volume=" + request.name();
 }
 
 Description describe_request(const proto::CreateSnapshotRequest& request) {
@@ -153,7 +158,7 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
                       proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
                       proto::SetVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
                       proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::RecoverPoolRequest,
-                      proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest>();
+                      proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest, proto::RestoreVolumeRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -129,6 +129,16 @@ def check_exclusive_operations(api: ApiClient) -> None:
     assert api.send_request("GET", path)["released_gateways"] == []
 
 
+def check_retention_operations(api: ApiClient) -> None:
+    """Requires the volume db/disk."""
+    path = "pools/db/volumes/disk"
+    api.send_request("DELETE", f"{path}?retain_s=0", expected_status=400)
+    api.send_request("DELETE", f"{path}?retain_s=3600", expected_status=204)
+    assert api.send_request("GET", path)["retention"]["remaining_s"] == 3600
+    api.send_request("POST", f"{path}/restore", expected_status=204)
+    assert "retention" not in api.send_request("GET", path)
+
+
 def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> None:
     assert api.send_request("PUT", "cluster") == {"outcome": "already_exists"}
     assert api.send_request("DELETE", "gateways/host-1/credential") == {"closed_link_count": 0, "silent_servers": []}
@@ -181,6 +191,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     assert (usage["labels"], usage["used_bytes"], usage["read_count"]) == ({"b": "2"}, 0, 0)
     check_snapshot_operations(api)
     check_exclusive_operations(api)
+    check_retention_operations(api)
     api.send_request("DELETE", "pools/db/volumes/disk", expected_status=204)
     assert api.send_request("PATCH", "pools/db?dry_run=true", {"iops": 500, "labels": {"a": "1"}})["iops"] == 500
     api.send_request("PATCH", "pools/db?dry_run=true", {"copies": 5}, expected_status=409)

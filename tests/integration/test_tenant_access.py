@@ -94,6 +94,8 @@ def test_token_of_a_pool_permits_only_its_volumes_and_snapshots(fleet: Fleet) ->
                 connection.request(method.upper(), path, headers=tenant.headers)
                 assert connection.getresponse().status == 403, (method, path)
 
+    assert tenant.send_request("DELETE", "pools/acme/volumes/disk?retain_s=60")[0] == 204
+    assert tenant.send_request("POST", "pools/acme/volumes/disk/restore")[0] == 204
     assert tenant.send_request("DELETE", "pools/acme/volumes/disk")[0] == 204
     assert tenant.send_request("PUT", "pools/acme/volumes/new", {"size_bytes": 5 * MIB})[0] == 409
     assert tenant.send_request("PUT", "pools/acme/volumes/new", {"size_bytes": MIB})[0] == 201

@@ -358,8 +358,21 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteVolume
-      parameters: [{$ref: "#/components/parameters/force"}]
+      parameters:
+        - {$ref: "#/components/parameters/force"}
+        - name: retain_s
+          in: query
+          description: The volume can be restored for at least this many seconds. Without it, a retained volume is deleted for good.
+          schema: {type: integer, minimum: 1, maximum: 315360000}
       summary: Delete a volume and its snapshots. Refused while it is attached, or a snapshot is held.
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/restore:
+    parameters: [{$ref: "#/components/parameters/pool"}, {$ref: "#/components/parameters/volume"}]
+    post:
+      operationId: restoreVolume
+      summary: Undo a deletion with retain_s. Succeeds if the volume is not deleted.
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -654,6 +667,13 @@ components:
         exclusive: {type: boolean, description: "Only if true, as are the next two fields."}
         holder: {type: string, nullable: true, description: "The gateway that may write."}
         released_gateways: {type: array, items: {type: string}, description: "These may not become the holder."}
+        retention:
+          type: object
+          description: Only if the volume is deleted and can be restored.
+          required: [deletion_time, remaining_s]
+          properties:
+            deletion_time: {type: string, format: date-time}
+            remaining_s: {type: integer, description: "Decreases in steps of up to 600, and only while the pool has a manager."}
         is_blocked: {type: boolean, description: "Only in a pool's status, and only if true: the volume has blocks in a shard that serves no writes, and perhaps no reads."}
     Snapshot:
       type: object

@@ -20,7 +20,7 @@ class WriterClaim {
   [[nodiscard]] const proto::WriterRecord& get_record() const { return record_; }
   void merge_record(const proto::WriterRecord& reported);
   [[nodiscard]] bool may_write() const {
-    return !record_.has_holder() || (!may_have_yielded_ && replication::admits_writer(record_, gateway_name_));
+    return replication::admits_writer(record_, gateway_name_) && !(may_have_yielded_ && record_.has_holder());
   }
   // Returns once may_write(). Fails with kPermissionDenied if the manager refuses or the present writers have lost the
   // volume, with kNotFound if the volume is deleted, and with kDeadlineExceeded.

@@ -100,6 +100,8 @@ Task<Status> StripedVolume::read_piece(VolumeRequest& request, Piece piece, Buff
   const Result<BlockContents> contents =
       co_await admission.get_session().read_blocks(blocks, QuorumRead::Mode::kData, admission.get_options());
   if (!contents.ok()) co_return contents.status();
+  // The read may have needed the fence that reports the retention.
+  if (get_claim().get_record().is_retained()) co_return absl::NotFoundError("the volume is deleted and retained");
   output = contents->data.empty() ? Buffer::allocate_zeroed(piece.length)
                                   : contents->data.get_slice(piece.first_byte, piece.length);
   co_return absl::OkStatus();

@@ -38,6 +38,7 @@ Manager::Manager(const ServerContext& server, consensus::Group& group, const Rep
   tasks_.spawn(shift_grants());
   tasks_.spawn(record_attachments());
   tasks_.spawn(watch_majorities());
+  tasks_.spawn(expire_retained_volumes());
 }
 
 void Manager::handle_command(const proto::PoolCommand& command) {
@@ -53,6 +54,10 @@ void Manager::handle_command(const proto::PoolCommand& command) {
       if (choose_allowance(context_.state, observations, shard) != shard.snapshot_bytes())
         context_.notify_shard_change(shard.shard_index());
     }
+  }
+  if (std::ranges::any_of(command.volumes(), &proto::VolumeLayout::has_retention)) {
+    has_retention_change_ = true;
+    retention_changed_.notify_all();
   }
   if (command.has_plan()) settings_.clear();
   update_settings();

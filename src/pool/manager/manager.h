@@ -138,6 +138,9 @@ class Manager {
   Task<> record_attachments();
   void update_silent_majority();
   Task<> watch_majorities();
+  Task<> expire_retained_volumes();
+  // Decides the writes that a minority of a shard has accepted, or still may, from a gateway with an older record.
+  Task<Status> fence_volume(const proto::VolumeLayout& volume);
   Task<> wait_for_capacity();
   [[nodiscard]] DeviceIops get_device_iops() const;
   // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached, and with kOutOfRange
@@ -154,6 +157,8 @@ class Manager {
   ShareAllocator shares_{context_.state};
   GatewayTable gateways_{context_.get_time(), context_.state.get_snapshot().gateway_sessions()};
   Condition attachments_changed_{context_.server.runtime};
+  Condition retention_changed_{context_.server.runtime};
+  bool has_retention_change_ = false;
   TimePoint attachments_known_time_;  // By then, every gateway with an attachment has reported to this manager.
   SloRecorder slo_{context_.state.get_snapshot().slo()};
   UsageRecorder usage_{context_};

@@ -168,7 +168,14 @@ ResponseTask<proto::DeleteVolumeRequest> Manager::handle_request(proto::DeleteVo
     FEDPOOL_CO_RETURN_IF_ERROR(co_await check_deletion_quorum(context_));
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(request.name()));
   }
-  co_return co_await handle_request<proto::DeleteVolumeRequest>(std::move(request));
+  const uint64_t unix_time_ms = context_.server.runtime.get_wall_time().time_since_epoch() / 1ms;
+  const Confirmation confirmation = co_await change_catalog(
+      [&] { return make_command(context_.state, request, unix_time_ms); }, RackRequirement::kReachableCopies);
+  // The fence also tells the gateways that are still attached.
+  volume = find_requested_volume(context_.state, request);
+  if (confirmation.ok() && volume != nullptr && volume->has_retention())
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(*volume));
+  co_return make_response<proto::DeleteVolumeRequest>(confirmation);
 }
 
 ResponseTask<proto::DeletePoolRequest> Manager::handle_request(proto::DeletePoolRequest request) {
@@ -176,6 +183,13 @@ ResponseTask<proto::DeletePoolRequest> Manager::handle_request(proto::DeletePool
     const Status quorum_status = co_await check_deletion_quorum(context_);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(std::nullopt));
     FEDPOOL_CO_RETURN_IF_ERROR(quorum_status);
+    const auto& volumes = context_.state.get_snapshot().volumes();
+    if (const auto retained = std::ranges::find_if(volumes, &proto::VolumeLayout::has_retention);
+        retained != volumes.end()) {
+      co_return absl::FailedPreconditionError(
+          fmt::format("pool {} retains the deleted volume {}; delete that for good, or delete the pool with --force",
+                      context_.state.get_header().name(), retained->name()));
+    }
   }
   co_return make_response<proto::DeletePoolRequest>(co_await lifecycle_.delete_pool());
 }

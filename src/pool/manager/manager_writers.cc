@@ -8,24 +8,20 @@
 #include "replication/writer_record.h"
 
 namespace fedpool::pool {
-namespace {
 
-// Decides the writes that a minority of a shard has accepted, or still may, from a gateway with an older record.
-Task<Status> fence_volume(ManagerContext& context, const proto::VolumeLayout& volume) {
-  if (context.server.task_runner == nullptr || FEDPOOL_PLANTED_BUG("exclusive.release_without_fence"))
+Task<Status> Manager::fence_volume(const proto::VolumeLayout& volume) {
+  if (context_.server.task_runner == nullptr || FEDPOOL_PLANTED_BUG("exclusive.release_without_fence"))
     co_return absl::OkStatus();
   proto::SnapshotTask task;
   task.set_kind(proto::SnapshotTask::FENCE);
-  task.set_pool_id(context.state.get_header().pool_id());
-  task.set_pool_name(context.state.get_header().name());
+  task.set_pool_id(context_.state.get_header().pool_id());
+  task.set_pool_name(context_.state.get_header().name());
   *task.add_volumes() = volume;
-  const Status status = co_await context.server.task_runner->run_task(task);
+  const Status status = co_await context_.server.task_runner->run_task(task);
   if (status.ok()) co_return status;
   co_return absl::UnknownError("the change is recorded, but a shard of the volume is not fenced: " +
                                get_message(status));
 }
-
-}  // namespace
 
 ResponseTask<proto::ChangeWriterRequest> Manager::handle_request(proto::ChangeWriterRequest request) {
   const ReplicatedState& state = context_.state;
@@ -43,8 +39,7 @@ ResponseTask<proto::ChangeWriterRequest> Manager::handle_request(proto::ChangeWr
     }));
     if (!unconfirmed) break;
     FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
-    if (unconfirmed->exclusive().needs_fence())
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(context_, *unconfirmed));
+    if (unconfirmed->exclusive().needs_fence()) FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(*unconfirmed));
     confirmed_revision = unconfirmed->exclusive().revision();
   }
   const proto::VolumeLayout* volume = state.find_volume(volume_id);
@@ -59,7 +54,7 @@ ResponseTask<proto::ReleaseVolumeRequest> Manager::handle_request(proto::Release
       co_await change_catalog([&] { return make_command(context_.state, request); }, RackRequirement::kReachableCopies);
   const proto::VolumeLayout* volume = find_requested_volume(context_.state, request);
   if (confirmation.ok() && volume != nullptr && volume->exclusive().needs_fence() && !request.is_cancelled())
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(context_, *volume));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(*volume));
   co_return make_response<proto::ReleaseVolumeRequest>(confirmation);
 }
 

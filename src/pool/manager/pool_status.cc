@@ -386,6 +386,7 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
     volume_status.set_max_iops(volume.max_iops());
     volume_status.set_max_bandwidth(volume.max_bandwidth());
     if (volume.has_exclusive()) *volume_status.mutable_exclusive() = volume.exclusive();
+    if (volume.has_retention()) *volume_status.mutable_retention() = volume.retention();
     status.set_snapshot_count(status.snapshot_count() + volume.snapshots_size());
   }
   const ShardScan::Totals& totals = scan.get_totals();

@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "base/quantity.h"
 #include "base/units.h"
+#include "pool/state/retention.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/control_block.h"
 #include "replication/volume_layout.h"
@@ -86,6 +87,7 @@ Result<VolumeIds> resolve_targets(const ReplicatedState& state, proto::CreateSna
     const auto volume = find_named_volume(state, target.volume_name(),
                                           target.has_volume_id() ? std::optional(target.volume_id()) : std::nullopt);
     FEDPOOL_RETURN_IF_ERROR(volume.status());
+    FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), **volume));
     target.set_volume_id((*volume)->volume_id());
     if (!volume_ids.insert(VolumeId{target.volume_id()}).second) {
       return absl::InvalidArgumentError(
@@ -205,6 +207,7 @@ Result<proto::PoolCommand> make_hold_command(const ReplicatedState& state,
   if (snapshot == volume.mutable_snapshots()->end())
     return absl::NotFoundError(fmt::format("volume {} has no snapshot_id={}", volume_name, request.snapshot_id()));
   if (snapshot->is_held() == request.is_held()) return proto::PoolCommand();
+  FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), volume));
   if (snapshot->state() != VolumeSnapshot::READY) {
     return absl::FailedPreconditionError(
         fmt::format("snapshot {}@{} {}", volume_name, snapshot->name(),

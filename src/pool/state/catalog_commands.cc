@@ -10,6 +10,7 @@
 #include "base/quantity.h"
 #include "pool/snapshots/snapshot_commands.h"
 #include "pool/state/labels.h"
+#include "pool/state/retention.h"
 #include "pool/state/shard_plan.h"
 #include "pool/state/shard_queries.h"
 #include "pool/state/validation.h"
@@ -317,7 +318,8 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
   FEDPOOL_RETURN_IF_ERROR(size_bytes.status());
   const proto::PoolHeader& header = state.get_header();
-  if (state.find_volume(request.name()) != nullptr) {
+  if (const proto::VolumeLayout* existing = state.find_volume(request.name())) {
+    FEDPOOL_RETURN_IF_ERROR(check_not_retained(header.name(), *existing));
     return absl::AlreadyExistsError(fmt::format("volume {}/{} already exists", header.name(), request.name()));
   }
   if (state.get_snapshot().volumes_size() >= kMaxVolumeCount) {
@@ -348,6 +350,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
                                         bool can_raise_grants, const DeviceIops& device_iops) {
   const proto::VolumeLayout* volume = find_requested_volume(state, request);
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
+  FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), *volume));
   const Result<uint64_t> size_bytes = round_volume_size(request.size_bytes());
   FEDPOOL_RETURN_IF_ERROR(size_bytes.status());
   if (*size_bytes < volume->size_bytes()) {
@@ -374,6 +377,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
   const proto::VolumeLayout* stored = find_requested_volume(state, request);
   if (stored == nullptr) return make_missing_volume_error(state, request.name());
+  FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), *stored));
   proto::VolumeLayout volume = *stored;
   FEDPOOL_RETURN_IF_ERROR(apply_settings(state, volume, request.settings()));
   proto::PoolCommand command = make_header_command(
@@ -385,15 +389,42 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   return command;
 }
 
-Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request) {
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request,
+                                        uint64_t unix_time_ms) {
   if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
   const proto::VolumeLayout* volume = find_requested_volume(state, request);
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
   FEDPOOL_RETURN_IF_ERROR(check_no_hold(state, *volume));
-  proto::PoolCommand command = make_header_command(state, "volume_deleted", "deleted volume " + request.name());
-  command.add_deleted_volume_ids(volume->volume_id());
-  maybe_repeat_plan(state, *volume, command);
+  proto::PoolCommand command;
+  if (request.retention_ms() == 0) {
+    command = make_header_command(state, "volume_deleted", "deleted volume " + request.name());
+    command.add_deleted_volume_ids(volume->volume_id());
+    maybe_repeat_plan(state, *volume, command);
+  } else {
+    FEDPOOL_RETURN_IF_ERROR(validate_retention(request.retention_ms()));
+    command = make_header_command(state, "volume_retained",
+                                  fmt::format("deleted volume {}, which can be restored for {}", request.name(),
+                                              format_retention(request.retention_ms())));
+    proto::VolumeRetention& retention = *(*command.add_volumes() = *volume).mutable_retention();
+    retention.set_revision(state.get_snapshot().revision() + 1);
+    retention.set_remaining_ms(request.retention_ms());
+    retention.set_deletion_unix_ms(unix_time_ms);
+  }
+  if (request.request_id() != 0) record_request(command, request.request_id());
+  return command;
+}
+
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RestoreVolumeRequest& request) {
+  if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
+  const proto::VolumeLayout* volume = find_requested_volume(state, request);
+  if (volume == nullptr) return make_missing_volume_error(state, request.name());
+  // The request is recorded in any case, so that a late copy of it cannot undo a later deletion.
+  proto::PoolCommand command;
+  *command.mutable_header() = state.get_header();
   record_request(command, request.request_id());
+  if (!volume->has_retention()) return command;
+  (*command.add_volumes() = *volume).clear_retention();
+  add_event(command, "volume_restored", "restored volume " + request.name());
   return command;
 }
 

@@ -37,7 +37,9 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ResizeVolumeRequest& request,
                                         bool can_raise_grants = true, const DeviceIops& device_iops = {});
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::SetVolumeRequest& request);
-Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request);
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::DeleteVolumeRequest& request,
+                                        uint64_t unix_time_ms = 0);
+Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RestoreVolumeRequest& request);
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::RevokeCredentialRequest& request);
 
 // Returns, by shard_index, how far the shards on which the volumes of `command` grow would exceed their grants.

@@ -65,6 +65,8 @@ void set_exclusive(const ReplicatedState& state, proto::VolumeLayout& volume, bo
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ChangeWriterRequest& request) {
   const proto::VolumeLayout* volume = state.find_volume(VolumeId{request.volume_id()});
   if (volume == nullptr) return absl::NotFoundError("the volume is deleted");
+  if (volume->has_retention() && request.action() == proto::ChangeWriterRequest::CLAIM)
+    return absl::NotFoundError("the volume is deleted and retained");
   proto::PoolCommand command;
   if (!volume->has_exclusive()) return command;
   if (request.action() == proto::ChangeWriterRequest::CLAIM)

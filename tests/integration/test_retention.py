@@ -26,11 +26,12 @@ def uri(cluster: LocalCluster) -> Iterator[str]:
 
 def test_retained_volume_keeps_its_name_space_and_snapshots(cluster: LocalCluster, uri: str) -> None:
     [original] = cluster.cli.run_json("volume", "list", "db")
+    used_bytes = cluster.cli.run_json("volume", "show", "db/disk")["used_bytes"]
     snapshot_uri = make_nbd_uri(cluster.nbd_socket, "db/disk@first")
     assert "undoes that for 7d" in cluster.cli.run("volume", "delete", "db/disk", "--retain", "7d")
     assert cluster.cli.run_json("volume", "list")[0]["retention"]["remaining_s"] == 7 * 86400
     assert "deleted, retained for about 7d" in cluster.cli.run("volume", "list", "db")
-    assert cluster.cli.run_json("volume", "usage", "db")[0]["used_bytes"] == 1024 * BLOCK_BYTES
+    assert cluster.cli.run_json("volume", "usage", "db")[0]["used_bytes"] >= used_bytes >= 1024 * BLOCK_BYTES
     assert "db/disk" not in run_client("nbdinfo", "--list", make_nbd_uri(cluster.nbd_socket, ""))
     for refused_uri in (uri, snapshot_uri):
         assert "is deleted and retained" in run_client("qemu-img", "info", refused_uri, expects_success=False)

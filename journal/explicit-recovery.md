@@ -29,7 +29,7 @@ under "Lost data and wrong answers" in the README, with 8 scripts that were expe
 ## Wrong guesses
 
 - *No silent server that the pool does not name can block a plan.* If the lost servers were a majority of the voters and of a shard,
-  they may have moved the shard to it ([proof](../docs/internals/recovery.md#the-lost-servers-may-have-moved-the-shard)). Ignoring
+  they may have moved the shard to it ([proof](../docs/internals/proofs.md#the-lost-servers-may-have-moved-the-shard)). Ignoring
   it [breaks guarantee 1](bugs/group_rebuild/recovery-misses-stopped-holder.md); the planted bug `recovery.ignore_unnamed_holders` shows that. The plan waits in that case only.
   The remedy is to remove the silent server, which by itself is harmless now.
 - *A removed server can stay out of gossip.* It keeps its votes, so its peers must find it at a new address. 2 of the first 100 seeds of the

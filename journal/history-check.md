@@ -162,7 +162,7 @@ As a control, the FUSE file acknowledged the last 100 ms of writes without stori
 |---|---|
 | A recorder did not end, three times. | The harness. The host of its gateway had lost power, and its TCP socket had no keepalive; the second time, during the handshake. The third time, the first probe probably met another power loss, and the next was due after 75 s. |
 | A sold-out disk of 148 MiB was rebuilt at 0.55 to 0.9 MiB/s, so `sold_out` timed out in 6 of 7 runs: with 0.4.1, with the old and the new store, and at a raised priority. `sold_out_small` passes. | Not confirmed; no run had idle processors, and the load exceeds the pool's IOPS. By reading: repair backs off while pings queue for more than 0.5 ms, also if the pool's target is 60 s. |
-| `recovery3` and `recovery6` rejected the plan of `cluster recover`. No write was lost. | If a majority of the copies is lost, the plan now warns of a loss "if it was moved, or its copies were lowered". The survivors [cannot know that](../docs/internals/recovery.md#the-lost-servers-may-have-moved-the-shard), so the check now rejects only the unconditional warning. |
+| `recovery3` and `recovery6` rejected the plan of `cluster recover`. No write was lost. | If a majority of the copies is lost, the plan now warns of a loss "if it was moved, or its copies were lowered". The survivors [cannot know that](../docs/internals/proofs.md#the-lost-servers-may-have-moved-the-shard), so the check now rejects only the unconditional warning. |
 
 ## Snapshots, log devices and exclusive volumes
 

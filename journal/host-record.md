@@ -90,7 +90,7 @@ On real processes, with eight servers in four racks, two copies and a busy machi
 
 With whole hosts restored in the aimed fault, 4 of the first 300 seeds failed the checker. We expected the value that disappears, and had missed two
 other effects of the same assumption: the write may be acknowledged after the rollback, or may take effect late, as a proof in
-[failed-writes.md](../docs/internals/failed-writes.md#a-seal-that-is-rolled-back) already said. The checker now allows both, only for such a restore.
+[failed-writes.md](../docs/internals/proofs.md#a-seal-that-is-rolled-back) already said. The checker now allows both, only for such a restore.
 
 Then 3 of 1,200 seeds remained (`--focus restored_hosts`), and no proof covers them. A watermark has passed the rewrite on the bare majority, so
 it counts as settled after one holder has lost it. Reads return it whenever they ask the other holder, and the previous contents otherwise. That lasts until the

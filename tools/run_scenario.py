@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Run a scenario file against real server processes, and print a JSON report and a summary line.
 
-Exits 0 only if every safety gate and every expectation of the scenario holds. See docs/internals/scenarios.md.
+Exits 0 only if every safety gate and every expectation of the scenario holds. See docs/internals/testing.md.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 """Run a fleet of real-size servers and pools through a rack failure under verified load, and then a cold start.
 
 Start this program on every host, with the same arguments except --host-index. Host 0 is the operator's and runs no
-server. Each host writes one record, and report_fleet.py combines them. See docs/internals/scenarios.md.
+server. Each host writes one record, and report_fleet.py combines them. See docs/internals/testing.md.
 """
 
 import argparse

@@ -24,7 +24,7 @@ later, so that an overload does not feed itself. Reads and writes do not wait fo
 
 ## Real hosts
 
-`bench/scale/full_fleet.json`, run as in [scenarios](../../docs/internals/scenarios.md#several-hosts): 18,000 server processes and 4,000 pools,
+`bench/scale/full_fleet.json`, run as in [scenarios](../../docs/internals/testing.md#several-hosts): 18,000 server processes and 4,000 pools,
 80% sold, on 180 virtual machines of 4 vCPUs, with emulated disks of 6 to 11 GiB on tmpfs and TLS between hosts. Every
 pool has a verified load of 2 to 6 requests a second on 1 to 16 MiB of data. Single servers restart, die,
 pause and drain. Then the network cuts off the four hosts of a 400-server rack for 55 s. Last, every process is killed and

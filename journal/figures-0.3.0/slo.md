@@ -22,7 +22,7 @@ The test hosts are shared virtual machines, and a 10 ms target fails from 3% to 
 ## Measured on real processes
 
 All runs use emulated devices of five generations, with files on tmpfs unless stated, and verify every block. None returned
-wrong data or overcommitted a server. [scenarios.md](../../docs/internals/scenarios.md) describes the runner:
+wrong data or overcommitted a server. [scenarios.md](../../docs/internals/testing.md#scenarios) describes the runner:
 
 ```
 TMPDIR=/dev/shm tools/run_scenario.py build/release/fedpool tests/scenarios/rack_failure.json

@@ -1,4 +1,4 @@
-"""Randomized model of a shard's recovery, for one block and three copies (docs/internals/recovery.md).
+"""Randomized model of a shard's recovery, for one block and three copies (docs/internals/replication.md).
 
 Usage: python3 shard_recovery.py RUN_COUNT
 

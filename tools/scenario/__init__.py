@@ -1,1 +1,1 @@
-"""Runs a scenario file against real server processes and scores it. See docs/internals/scenarios.md."""
+"""Runs a scenario file against real server processes and scores it. See docs/internals/testing.md."""

@@ -9,7 +9,7 @@ was lost. A move onto A alone waited for a gateway.
 **Cause.** A member overwrote in place, so A could not show which version it had before.
 
 **Fix.** The store retains what a write replaces until a watermark commits it. A seal lists what its fence saw, and a member
-[skips](../../../docs/internals/failed-writes.md#aborted-writes) every higher version.
+[skips](../../../docs/internals/replication.md#aborted-writes) every higher version.
 
 | Option | Result |
 |---|---|
@@ -34,10 +34,10 @@ What went wrong on the way:
 never. No client can tell that from an immediate effect, unless a read has returned the previous contents first. Such a read now
 aborts the write on a majority.
 
-**Left open.** [Some void versions stay](../../../docs/internals/failed-writes.md#void-versions-that-stay): beside older programs, on a
+**Left open.** [Some void versions stay](../../../docs/internals/replication.md#void-versions-that-stay): beside older programs, on a
 device without any free block, and in very long tails. Refusing the write instead would make sold capacity unavailable, and an
 exact list of every tail would fill the metadata map. A seal that is rolled back across a reboot
-[cannot be handled](../../../docs/internals/failed-writes.md#a-seal-that-is-rolled-back). Nor can one whose holders are all removed, unless
+[cannot be handled](../../../docs/internals/proofs.md#a-seal-that-is-rolled-back). Nor can one whose holders are all removed, unless
 `server remove` stops recovering from that loss by itself. `old_gateway_seal_hides_block.py` and `survivor_misses_seal.py` are
 expected failures.
 

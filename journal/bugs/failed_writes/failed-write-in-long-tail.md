@@ -18,6 +18,6 @@
 ## A new block and a full replica
 
 - **Cause:** the block may have been acknowledged, and fits on no reachable majority.
-- **Outcome:** no attempt. [Some majority has to wait](../../../docs/internals/failed-writes.md#deferred-blocks) while a replica cannot store
+- **Outcome:** no attempt. [Some majority has to wait](../../../docs/internals/replication.md#deferred-blocks) while a replica cannot store
   the block. The remaining bug is that a replica can be full within its grant.
 - **Test:** `KnownIssue.FullReplicaHidesANewBlock`, expected to fail.

@@ -7,7 +7,7 @@
 **Cause.** An epoch served nothing until each block of the tail was on a majority again. The full replica refused that.
 
 **Fix.** The owner defers a block that it cannot store, and seals it as incomplete
-([failed-writes.md](../../../docs/internals/failed-writes.md#deferred-blocks)). A failed rewrite ends its epoch, so the next
+([failed-writes.md](../../../docs/internals/replication.md#deferred-blocks)). A failed rewrite ends its epoch, so the next
 epoch does the sealing. The owner leaves the writes that it has committed itself out of the seal, because a refused
 write holds the watermark below them.
 

@@ -7,7 +7,7 @@
 - **Fix:** no read has bypassed a deferred version that is not aborted, so it may still take effect. A read that gets no answer from
   the other members stores it again. An overwrite always fits. For a new block, a gateway tries that 20 s after its last shortage.
 - **Rejected:** trying at every read. Each attempt that does not fit stalls the shard for 0.5 s and lengthens the seal.
-- **Open:** a new block [waits](../../../docs/internals/failed-writes.md#deferred-blocks) while the reachable member without it is full
+- **Open:** a new block [waits](../../../docs/internals/replication.md#deferred-blocks) while the reachable member without it is full
   (`KnownIssue.FullReplicaHidesANewBlock`). We took that for a limit, but a review showed that the member is full only because its
   granted space was lent.
 - **Cost:** one epoch per such read.

@@ -30,7 +30,7 @@ A [wait for `pool accept-loss`](../group_rebuild/rebuild-trusts-outdated-replica
 does not require the read in history 3, but the fault model of 0.4.0 does: it tolerates the loss of fewer racks than copies after
 `server remove`. With that promise as the premise, the three histories are a proof.
 
-A second review accepted the [proof](../../../docs/internals/failed-writes.md#the-survivor-of-a-removed-majority) for a gateway that has crashed.
+A second review accepted the [proof](../../../docs/internals/proofs.md#the-survivor-of-a-removed-majority) for a gateway that has crashed.
 
 An independent review then refuted it for this bug: it shows only that either a read value disappears or a failed write takes effect late.
 With a second round that marks each write as committed, only values on a write quorum are read. That was not built. It also refutes the

@@ -4,7 +4,7 @@
 - **How it showed:** a failed write reached only A. B and C sealed it, returned the previous contents, and were removed. A then
   returned the failed write.
 - **Cause:** A has the same disk as after an acknowledged last write.
-- **Outcome:** [no protocol avoids it](../../../docs/internals/failed-writes.md#the-survivor-of-a-removed-majority), given that a majority
+- **Outcome:** [no protocol avoids it](../../../docs/internals/proofs.md#the-survivor-of-a-removed-majority), given that a majority
   serves reads, and that `server remove` alone recovers from the loss of fewer racks than copies. The history is still linearizable.
 
 | Option | Why it fails |

@@ -29,7 +29,7 @@ unchanged revision stores none. Such a pool therefore does wait, until its catal
 The warning now also appears after a plain loss of two of three racks, because the survivor cannot tell that from these cases. To keep it
 informative, `may_lack_known_writes` says whether the surviving config alone permits a loss.
 
-An unrelated dead server blocks only under that condition, where [no protocol can tell](../../../docs/internals/recovery.md#the-lost-servers-may-have-moved-the-shard)
+An unrelated dead server blocks only under that condition, where [no protocol can tell](../../../docs/internals/proofs.md#the-lost-servers-may-have-moved-the-shard)
 that it is unrelated. It does not after the loss of exactly half of the voters, or while each shard keeps its majority. A first version omitted
 the former case, which `HalfOfTheVoters.*` showed.
 

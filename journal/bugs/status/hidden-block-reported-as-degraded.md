@@ -1,7 +1,7 @@
 # A pool with an unreadable block was only degraded
 
 **Found by** the simulator: 1 of 400 `absent_racks` seeds, and seed 614 at 20eccf0. Reads of a
-[hidden block](../../../docs/internals/failed-writes.md#void-versions-that-stay) failed, and the state was degraded.
+[hidden block](../../../docs/internals/replication.md#void-versions-that-stay) failed, and the state was degraded.
 
 **Cause.** Only a synchronizing replica reported such a block, and as a delay of its repair. Without a repair, or without a
 manager, nothing did.

@@ -19,7 +19,7 @@ copies is reachable, and after `overlap_faults` writes too.
 
 These stay, because the promises end there:
 
-- A probe of the history check resends after a closed connection ([proof](../../../docs/internals/failed-writes.md#two-gateways-write-one-block)).
+- A probe of the history check resends after a closed connection ([proof](../../../docs/internals/proofs.md#two-gateways-write-one-block)).
   Its only bound on latency is the request timeout.
 - Half of an even number of replicas are no majority. The check still demands reads of them and a standby if none has rebooted.
 - One disk is damaged at a time ([proof](../corruption/two-damaged-disks.md)), and none that holds the only copy.

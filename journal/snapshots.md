@@ -51,7 +51,7 @@ does not show the index row and three small requests of each first overwrite, or
 ## The control plane
 
 A creation commits a `PENDING` record, confirms the catalog, assigns the cut, commits `READY` and confirms again. It makes three attempts,
-each with a new identifier. A deletion removes the record, and a background task clears the slots.
+each with a new identifier. For 10 s, an attempt that a new config or owner interrupts does not count: the end of one move could use all three. A deletion removes the record, and a background task clears the slots.
 
 | Question | Choice | Rejected, and why |
 |---|---|---|
@@ -154,15 +154,10 @@ shard into one frame is the next step, and was not tried.
 ### What the simulator catches
 
 Seeds catch 21 of 27 planted bugs, each within 130 seeds. Directed tests catch `keep_unlisted_entries`, `release_entries_by_range`, `copy_void_version_as_final` and `trust_entry_on_majority`.
-Nothing has caught `merge_without_control_write` and `prior_version_ignores_seals`. The first needs a whole merge batch between two parallel probes
-of one read. The second needs a member that misses a seal, and then receives a write of that block before any read.
+Directed tests also catch the last two. `merge_without_control_write` needs a whole merge batch between two probes of one read, and
+`prior_version_ignores_seals` a member that misses a seal and then receives a write of that block before the next fence.
 
 ### Open
 
-- **A block is overwritten while its only intact copy is on an absent server that has left the shard.** The entry is a link to a lost block marker,
-  or unreadable. A salvage looks for the entry's address, which that server never had. The snapshot fails reads of that block, and the pool is
-  degraded until it is deleted. About 1 in 1,000 seeds. A repair would need the marker's original address and version in the entry.
-- **Live reads can time out while the reachable copies of uncommitted entries are corrupt, and their other holder is absent.** Each settlement then
-  takes 3 to 5 s to defer those entries, and a manager's runner and the gateway depose each other. 1 of 3,500 seeds.
 - Data that is sent for a link is charged to the members' shares, but not to the gateway's budget.
 - For clones: a tenant's trim must get the kind *zeros*, and `is_unwritten` must not skip its tombstone.

@@ -14,7 +14,7 @@ have since been deleted; the git history has them. The [README](../../README.md#
 | [closed_connections](closed_connections) | Writes of closed NBD connections, TLS probes | 26 |
 | [overload](overload) | Overload and pacing | 22 |
 | [mixed_versions](mixed_versions) | Programs of different releases in one cluster | 20 |
-| [corruption](corruption) | Corruption and the store | 19 |
+| [corruption](corruption) | Corruption and the store | 20 |
 | [deletion_guard](deletion_guard) | Refusing to delete an attached volume | 16 |
 | [space_accounting](space_accounting) | Data, index and metadata space | 16 |
 | [credentials](credentials) | Credentials and revocation | 14 |

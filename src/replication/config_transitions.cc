@@ -1,6 +1,7 @@
 #include "replication/config_transitions.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
@@ -283,8 +284,17 @@ bool keeps_copies_after_sync(const proto::ShardConfig& config) {
   const MemberSet next_replicas = quorum.get_next_replicas();
   const size_t next_rack_count = quorum.count_racks(next_replicas);
   // Any other member may have restarted in a further rack that `config` does not show yet.
-  if (next_rack_count < next_replicas.count() && (survivors & ~next_replicas).any()) return false;
-  return next_rack_count >= std::min(quorum.count_racks(survivors), get_required_copies(config));
+  const MemberSet others = survivors & ~next_replicas;
+  if (next_rack_count < next_replicas.count() && others.any()) return false;
+  // A repair must end nevertheless, and cannot wait until no server might restart.
+  const MemberSet replicas = survivors & quorum.get_replicas();
+  std::set<uint64_t> server_ids;
+  if (others.any() && next_replicas.count() <= replicas.count()) {
+    for (const size_t index : MemberIndices(others | replicas))
+      server_ids.insert(quorum.get_members()[index]->server().server_id());
+  }
+  const size_t possible_rack_count = std::max(quorum.count_racks(survivors), server_ids.size());
+  return next_rack_count >= std::min(possible_rack_count, get_required_copies(config));
 }
 
 bool can_complete_sync(const proto::ShardConfig& config, const SyncedNumberLookup& get_synced_number) {

@@ -79,8 +79,9 @@ proto::ShardConfig cancel_move(proto::ShardConfig config);
 
 // Whether the config has changed since the last complete_sync(). True during a move.
 bool is_sync_pending(const proto::ShardConfig& config);
-// False if the shard is short of replicas, and a convergence would free the copies of a member in a further rack.
-// Also false if two next replicas share a rack, and the shard has another member that is not REMOVED.
+// False if the shard is short of replicas, and a convergence would free the copies of a member in a further rack, or,
+// unless it adds a replica, on a further server. Also false if two next replicas share a rack, and another member is
+// not REMOVED.
 bool keeps_copies_after_sync(const proto::ShardConfig& config);
 // Whether a sync is pending, every replica (during a move, every next replica) has synchronized under `config`, and
 // keeps_copies_after_sync().

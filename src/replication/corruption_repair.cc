@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
+#include "replication/control_block.h"
 #include "replication/epoch.h"
 #include "replication/lost_block.h"
 #include "replication/sync_requests.h"
@@ -16,6 +17,7 @@ constexpr Duration kRetryDelay = 2s;
 
 enum class BlockState {
   kIntact,
+  kCorruptBelowWrite,  // Only a retained version is corrupt, which the owner salvages for a snapshot.
   kCorrupt,
   kLost,  // The members with an intact version of the block are no majority, so reads fail.
 };
@@ -141,11 +143,30 @@ class BlockRepair {
   std::vector<store::BlockData> copies_;  // By member index.
 };
 
+// Whether a snapshot may still claim a corrupt version below an uncommitted write. The block must then stay suspect,
+// so that a member that leaves remains a salvage source, and so that no link refers to that version.
+Task<bool> is_retained_version_needed(Member& member, VolumeId volume_id, BlockRange block) {
+  const store::BlockStore& store = member.get_context().store;
+  if (!member.is_active() || (member.get_config().salvage_sources().empty() && !is_sync_pending(member.get_config())) ||
+      store.get_summary(member.get_object_id(volume_id)).end_block <= kControlBlockIndex) {
+    co_return false;
+  }
+  for (const VersionedRange write : member.get_view(volume_id).list_uncommitted_writes(block)) {
+    const Status status =
+        (co_await member.read_blocks(shaper::IoClass::kRepair, volume_id, block, write.version)).status();
+    if (!status.ok()) co_return true;
+  }
+  co_return false;
+}
+
 Task<BlockState> verify_block(Member& member, VolumeId volume_id, uint64_t block, PeerAnswers& answers) {
   // Read first, so that a repair cannot replace a write that follows the failed read.
   const Result<ExtentList> extents = co_await member.read_extents(volume_id, {block, block + 1});
   const Status status = (co_await member.read_blocks(shaper::IoClass::kRepair, volume_id, {block, block + 1})).status();
-  if (status.ok()) co_return BlockState::kIntact;
+  if (status.ok()) {
+    const bool is_needed = co_await is_retained_version_needed(member, volume_id, {block, block + 1});
+    co_return is_needed ? BlockState::kCorruptBelowWrite : BlockState::kIntact;
+  }
   if (!absl::IsDataLoss(status) || !extents.ok() || !member.is_active()) co_return BlockState::kCorrupt;
   co_return co_await BlockRepair(member, volume_id, block, find_extent(*extents, block).version).repair_block(answers);
 }
@@ -189,7 +210,7 @@ Task<Status> verify_range(Member& member, const ShardQuorum& quorum, MemberSet s
   for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
     PeerAnswers answers;
     const BlockState state = co_await verify_block(member, volume_id, block, answers);
-    if (state == BlockState::kIntact) continue;
+    if (state == BlockState::kIntact || state == BlockState::kCorruptBelowWrite) continue;
     const MemberSet searched = quorum.select_members(
         [&](const proto::ShardMember& peer) { return answers.searched_counts.contains(GrantId{peer.grant_id()}); });
     if (state != BlockState::kLost || (sources & ~searched).any()) {

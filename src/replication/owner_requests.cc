@@ -176,6 +176,14 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
     co_return ReplyStatus::kUnavailable;
   }
   if (member.is_former_member()) co_return ReplyStatus::kOverloaded;
+  // No repair could find the intact copy of a corrupt source under the address of its link.
+  for (const auto& source : request.link_sources) {
+    if (!source.blocks.overlaps(header.blocks) &&
+        member.get_suspect_blocks().may_contain_any(header.volume_id, source.blocks) &&
+        !FEDPOOL_PLANTED_BUG("snapshot.link_suspect_block")) {
+      co_return ReplyStatus::kNoSource;
+    }
+  }
   store::BlockWrite write{
       member.get_object_id(header.volume_id), header.blocks,   header.version, std::move(request.data),
       std::move(request.checksums),           header.watermark};
@@ -242,8 +250,10 @@ Task<Result<store::BlockData>> serve_probe(Member& member, const Request& reques
 
 ReplyStatus check_unowned_read(const Member& member, const RequestHeader& header) {
   const uint64_t config_number = get_config_number(header.version.epoch);
-  if (config_number < member.get_config_number()) return ReplyStatus::kSuperseded;
-  if (!member.has_config(config_number) || !member.is_current()) return ReplyStatus::kUnavailable;
+  if (config_number != 0) {
+    if (config_number < member.get_config_number()) return ReplyStatus::kSuperseded;
+    if (!member.has_config(config_number) || !member.is_current()) return ReplyStatus::kUnavailable;
+  }
   return member.is_deleted(header.volume_id) ? ReplyStatus::kVolumeDeleted : ReplyStatus::kOk;
 }
 

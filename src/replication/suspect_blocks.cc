@@ -30,6 +30,13 @@ SuspectBlocks::SuspectBlocks(store::MetadataStore& metadata, GrantId grant_id)
 
 bool SuspectBlocks::is_full() const { return blocks_.size() >= kMaxBlockCount; }
 
+bool SuspectBlocks::may_contain_any(VolumeId volume_id, BlockRange blocks) const {
+  const auto contains_any = [&](const std::set<BlockId>& suspects) {
+    return suspects.lower_bound({volume_id, blocks.begin}) != suspects.lower_bound({volume_id, blocks.end});
+  };
+  return scan_cursor_ || contains_any(blocks_) || contains_any(pending_markers_);
+}
+
 bool SuspectBlocks::add_blocks(VolumeId volume_id, BlockRange blocks) {
   const size_t previous_count = blocks_.size();
   if (is_full()) {

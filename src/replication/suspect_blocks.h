@@ -20,6 +20,7 @@ class SuspectBlocks {
   std::optional<BlockId>& get_scan_cursor() { return scan_cursor_; }
   // Whether the blocks have reached the limit on memory.
   [[nodiscard]] bool is_full() const;
+  [[nodiscard]] bool may_contain_any(VolumeId volume_id, BlockRange blocks) const;
   // Returns whether any block is new.
   bool add_blocks(VolumeId volume_id, BlockRange blocks);
   void remove_block(BlockId block) { blocks_.erase(block); }

@@ -39,7 +39,7 @@ enum class ReplyStatus : uint8_t {
   kCorrupt,
   kFailed,       // The only failure after which a write may be stored, in whole or in part.
   kTailTooLong,  // A replica has no undo space for the write until the watermark advances.
-  kNoSource,     // The member lacks a version to which a link refers.
+  kNoSource,     // The member lacks a version to which a link refers, or its copy may be corrupt.
 };
 
 // A write's block checksums follow this header, or a link's sources as WireExtent values, or the first skipped Version
@@ -63,6 +63,7 @@ struct RequestHeader {
   static constexpr uint16_t kSyncHostRecord = 8;  // The reply is empty, and follows MemberContext::sync_host_record.
   static constexpr uint16_t kRewrite = 16;        // In a write: the watermark cannot advance without it.
   // Also in a read: `version` names only a config. The member must be current, and lists void versions as kMaxVersion.
+  // A salvage source is addressed with the config number 0, and needs no config.
   static constexpr uint16_t kUnowned = 32;
   static constexpr uint16_t kLink = 64;         // In a write: see store::BlockWrite::link_sources.
   static constexpr uint16_t kDeferrable = 128;  // In a write without a payload: see store::BlockWrite::is_deferrable.

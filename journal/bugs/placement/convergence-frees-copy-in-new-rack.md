@@ -16,9 +16,14 @@ replicas, standbys and former members.
 
 **Cost.** Such a shard keeps its history until one of the two replicas has moved, as it already did with a standby in a further rack.
 
-**Failed attempt.** One condition could replace both of `keeps_copies_after_sync`: the next replicas span `copies` racks, or there is no
-other member. But a shard that a recovery has left with one replica could then not end its repair to two
-(`ShardRecovery.RemovalOfTwoOfFourRacksLeavesReadsButNoWrites`). So a shard with fewer replicas than copies still judges by the racks
-in its config. It frees a copy that is beside a replica, even if that server restarts in a further rack before the manager hears of it.
+**The same with too few replicas.** After a recovery, a shard with fewer replicas than copies still judged by the racks in its config.
+It now assumes that each other server has moved to a rack of its own, unless the convergence adds a replica.
 
-**Test.** `ConfigTransitions.ConvergenceFreesNoCopyWhileReplicasShareARack`.
+**What remains.** The repair from one replica to two frees the members beside them, even if one has restarted in a third rack that the manager has not
+heard of. Without that restart the manager sees exactly the same, and must end the repair. The result equals that of a restart just after the commit:
+every write is on both replicas, in one rack more than the config had.
+
+**Failed attempts.** Three stricter rules kept that repair from ending (`ShardRecovery.RemovalOfTwoOfFourRacksLeavesReadsButNoWrites`, which has standbys on
+two further servers): to free no other member, only those on the servers of next replicas, or no more servers than the move adds.
+
+**Tests.** `ConfigTransitions.ConvergenceFreesNoCopy*` and `PartialRepairFreesOnlyCopiesInTheRacksOfItsReplicas`.

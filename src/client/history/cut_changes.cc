@@ -75,34 +75,8 @@ Task<Result<bool>> clear_unlisted_entries(SlotWriter& writer, uint64_t slot_bloc
   co_return position == rest.end;
 }
 
-}  // namespace
-
-PendingCut::PendingCut(History& history)
-    : history_(history), turn_(history, /*is_exclusive=*/true), version_(history.get_ownership().get_next_version()) {}
-
-Task<Status> PendingCut::commit_cut(const SnapshotCatalog& catalog) {
-  Ownership& ownership = history_.get_ownership();
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await turn_.wait());
-  // The writes from before the first snapshot are not queued.
-  const Version last_included{version_.epoch, version_.sequence - 1};
-  while (!ownership.has_ended() && ownership.get_state().commit_state.get_watermark() < last_included) {
-    co_await ownership.get_watermark_condition().wait();
-  }
-  if (FEDPOOL_PLANTED_BUG("snapshot.cut_at_control_write")) version_ = ownership.get_next_version();
-  ControlBlock control = history_.get_control();
-  FEDPOOL_CO_RETURN_IF_ERROR(control.add_cut(catalog.revision, version_, catalog.slot_blocks, catalog.snapshot_ids));
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await prepare_slot(get_slot(control, control.get_cuts().back())));
-  // The control write must carry the watermark, so that no later seal makes a version below the cut void.
-  Ownership::Wakeup wakeup(ownership);
-  while (!ownership.has_ended() && ownership.get_uninformed_members().any()) {
-    co_await wakeup.wait_for(kInformedPollInterval);
-  }
-  co_return co_await history_.write_control(std::move(control));
-}
-
 // An unlisted slot has entries only if the control block was lost.
-Task<Status> PendingCut::prepare_slot(BlockRange slot) {
-  SlotWriter& writer = history_.get_writer();
+Task<Status> clear_unlisted_slot(SlotWriter& writer, BlockRange slot) {
   for (BlockRange rest = slot; !rest.empty() && !FEDPOOL_PLANTED_BUG("snapshot.reuse_uncleared_slot");) {
     const Result<Locations> entries = co_await writer.list_entries(rest, 0);
     if (entries.ok() && entries->size() == 1 && entries->front().kind == EntryKind::kHole) {
@@ -113,13 +87,53 @@ Task<Status> PendingCut::prepare_slot(BlockRange slot) {
     if (!end.ok()) co_return end.status();
     rest.begin = *end;
   }
-  // A member is informed once it has answered a request.
-  if (history_.get_ownership().get_uninformed_members().none()) co_return absl::OkStatus();
-  co_return co_await writer.write_blocks({slot.begin, slot.begin + 1}, EntryKind::kHole);
+  co_return absl::OkStatus();
+}
+
+// Returns once the watermark has passed every write below `version`, or the epoch has ended.
+Task<> wait_for_watermark(Ownership& ownership, Version version) {
+  const Version last_included{version.epoch, version.sequence - 1};
+  while (!ownership.has_ended() && ownership.get_state().commit_state.get_watermark() < last_included) {
+    co_await ownership.get_watermark_condition().wait();
+  }
+}
+
+// Lets the next write carry the watermark. A member is informed once it has answered a request.
+Task<Status> inform_members(History& history, BlockRange empty_slot) {
+  Ownership& ownership = history.get_ownership();
+  if (ownership.get_uninformed_members().none()) co_return absl::OkStatus();
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await history.get_writer().write_blocks({empty_slot.begin, empty_slot.begin + 1}, EntryKind::kHole));
+  Ownership::Wakeup wakeup(ownership);
+  while (!ownership.has_ended() && ownership.get_uninformed_members().any()) {
+    co_await wakeup.wait_for(kInformedPollInterval);
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+PendingCut::PendingCut(History& history)
+    : history_(history), turn_(history, /*is_exclusive=*/true), version_(history.get_ownership().get_next_version()) {}
+
+Task<Status> PendingCut::commit_cut(const SnapshotCatalog& catalog) {
+  Ownership& ownership = history_.get_ownership();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await turn_.wait());
+  // The writes from before the first snapshot are not queued.
+  co_await wait_for_watermark(ownership, version_);
+  if (FEDPOOL_PLANTED_BUG("snapshot.cut_at_control_write")) version_ = ownership.get_next_version();
+  ControlBlock control = history_.get_control();
+  FEDPOOL_CO_RETURN_IF_ERROR(control.add_cut(catalog.revision, version_, catalog.slot_blocks, catalog.snapshot_ids));
+  const BlockRange slot = get_slot(control, control.get_cuts().back());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await clear_unlisted_slot(history_.get_writer(), slot));
+  // The control write must carry the watermark, so that no later seal makes a version below the cut void.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await inform_members(history_, slot));
+  co_return co_await history_.write_control(std::move(control));
 }
 
 Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& catalog, CleanupPosition& position) {
   History::Turn turn(history, /*is_exclusive=*/true);
+  const Version start_version = history.get_ownership().get_next_version();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await turn.wait());
   ControlBlock control = history.get_control();
   if (!control.apply_catalog(catalog.revision, catalog.snapshot_ids)) {
@@ -142,6 +156,11 @@ Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& cat
       if (!end.ok()) co_return end.status();
       position.cleared_end = *end;
       co_return false;
+    }
+    // No later tail may have an entry of this merge, for which History::repeat_link() would search the next slot.
+    if (deleted->state == CutState::kHidden) {
+      co_await wait_for_watermark(history.get_ownership(), start_version);
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await inform_members(history, slot));
     }
     control.remove_cut(deleted->snapshot_id);
   }

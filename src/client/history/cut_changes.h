@@ -23,8 +23,6 @@ class PendingCut {
   Task<Status> commit_cut(const SnapshotCatalog& catalog);
 
  private:
-  Task<Status> prepare_slot(BlockRange slot);
-
   History& history_;
   History::Turn turn_;
   Version version_;

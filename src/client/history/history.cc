@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "client/ownership/fence.h"
+#include "replication/epoch.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::client {
@@ -218,8 +219,60 @@ Task<Status> History::complete_copies(const ExtentList& tail) {
   // This may take many epochs, and the members would retain the entries of each.
   (co_await seal_members(*ownership_, ownership_->get_state().commit_state, live_end)).IgnoreError();
   if (has_control) FEDPOOL_CO_RETURN_IF_ERROR(co_await write_control(control_));
+  const std::span<const replication::Cut> cuts = control_.get_cuts();
+  for (size_t index = 0; index < cuts.size() && !FEDPOOL_PLANTED_BUG("snapshot.keep_deferred_link"); ++index) {
+    const uint64_t offset = cuts[index].slot * live_end;
+    for (const BlockRange addresses : select_ranges(tail, {offset, offset + live_end})) {
+      FEDPOOL_CO_RETURN_IF_ERROR(
+          co_await repeat_deferred_links(cuts.subspan(index), {addresses.begin - offset, addresses.end - offset}));
+    }
+  }
   co_return co_await run_until_failure(ownership_->get_runtime(), ranges.size(), kMaxConcurrentRanges,
                                        [&](size_t index) { return writer_.rewrite_blocks(ranges[index]); });
+}
+
+Task<Status> History::repeat_deferred_links(std::span<const replication::Cut> cuts, BlockRange blocks) {
+  if (cuts.front().state != replication::CutState::kVisible) co_return absl::OkStatus();
+  const replication::CommitState& commit_state = ownership_->get_state().commit_state;
+  const uint64_t offset = cuts.front().slot * control_.get_slot_blocks();
+  while (!blocks.empty()) {
+    const Result<Locations> entries = co_await writer_.list_entries(blocks, offset, QuorumRead::Mode::kAnyVersions);
+    if (!entries.ok()) co_return entries.status();
+    for (const Location& entry : *entries) {
+      if (entry.kind != EntryKind::kData ||
+          !commit_state.find_unreadable_blocks({entry.get_addresses(), entry.version}))
+        continue;
+      for (uint64_t block = entry.blocks.begin; block < entry.blocks.end; ++block)
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await repeat_link(cuts, {block, block + 1}));
+    }
+    blocks.begin = entries->back().blocks.end;
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> History::repeat_link(std::span<const replication::Cut> cuts, BlockRange block) {
+  const uint64_t slot_blocks = control_.get_slot_blocks();
+  SlotWriter::Target target{cuts.front().slot * slot_blocks};
+  const Result<BlockContents> earlier = co_await writer_.get_reader()(
+      replication::get_slot_blocks(slot_blocks, cuts.front().slot, block), QuorumRead::Mode::kAnyVersions,
+      replication::get_next_version(ownership_->get_state().commit_state.get_watermark()));
+  if (!earlier.ok()) co_return earlier.status();
+  // The source of an older entry is gone, and the next slot has other contents.
+  if (replication::get_entry_kind(earlier->extents.front()) != EntryKind::kHole) co_return absl::OkStatus();
+  Locations sources{{block}};
+  if (cuts.size() > 1 && cuts[1].state == replication::CutState::kHidden) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(ownership_->get_runtime(), writer_.get_reader(), slot_blocks,
+                                                        cuts.subspan(1, 1), sources));
+  }
+  if (is_hole(sources.front()) && cuts.size() == control_.list_write_cuts().size()) {
+    const Result<ExtentList> retained = co_await read_retained_extents(block);
+    if (!retained.ok()) co_return retained.status();
+    target = get_target();
+    fill_from_live_blocks(sources, *retained, target.cut);
+  }
+  if (sources.front().kind != EntryKind::kData) co_return absl::OkStatus();
+  FEDPOOL_COVER("snapshot.link_repeated");
+  co_return co_await writer_.copy_locations(sources, target);
 }
 
 Task<Status> History::preserve_range(BlockRange blocks) {

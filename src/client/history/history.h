@@ -90,6 +90,10 @@ class History {
   // Gives a write quorum to the entries and the control block in `tail`, which a settlement may have left on a
   // majority.
   Task<Status> complete_copies(const ExtentList& tail);
+  // A deferred link may have reached only members whose copy of its source is corrupt. These two link the entries of
+  // cuts.front() anew to their sources, where those still exist. `cuts` ends with the newest cut.
+  Task<Status> repeat_deferred_links(std::span<const replication::Cut> cuts, BlockRange blocks);
+  Task<Status> repeat_link(std::span<const replication::Cut> cuts, BlockRange block);
   // Requires that every earlier write of `blocks` is preserved, or is part of the same tail.
   Task<Status> preserve_range(BlockRange blocks);
   // Returns the versions below the newest visible cut, for a nonempty prefix of `blocks`.

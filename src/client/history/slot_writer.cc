@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "client/history/history_write.h"
+#include "client/history/salvage_read.h"
 #include "replication/shaped_store.h"
 #include "runtime/parallel.h"
 
@@ -105,20 +106,20 @@ Task<Status> SlotWriter::link_run(std::span<const Location> run, Target target) 
   ExtentList sources;
   for (const Location& source : run) sources.push_back({source.get_addresses(), source.version});
   FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum());
+  // A standby needs the data. If that cannot be read yet, an uncommitted link would delay each settlement.
+  Result<BlockContents> contents;
+  const ShardRoute& route = ownership_.get_route();
+  if (target.offset != 0 && (route.find_unresponsive(kStallTime) & route.get_replicas()).any()) {
+    contents = co_await read_source(whole.get_addresses(), target.cut);
+    if (!contents.ok()) co_return co_await copy_data(whole, target.cut, target);
+  }
   HistoryWrite write(ownership_, {whole.blocks.begin + target.offset, whole.blocks.end + target.offset},
                      EntryKind::kData);
   if (co_await write.send_reference(sources, is_urgent())) co_return absl::OkStatus();
   FEDPOOL_COVER("snapshot.link_needs_data");
   // A link may replace its own sources.
   const Version first_skipped = std::min(target.cut, write.get_version());
-  // Giving up would end the epoch, and with it the reads of the tenant. An absent member may have an intact copy.
-  Result<BlockContents> contents;
-  for (Ownership::Wakeup wakeup(ownership_); !ownership_.has_ended(); co_await wakeup.wait_for(kSourceRetryDelay)) {
-    contents = co_await read_blocks_(whole.get_addresses(), QuorumRead::Mode::kData, first_skipped);
-    const ShardRoute& route = ownership_.get_route();
-    const bool has_absent_replica = (route.find_unresponsive(kStallTime) & route.get_replicas()).any();
-    if (!absl::IsUnavailable(contents.status()) && !(absl::IsDataLoss(contents.status()) && has_absent_replica)) break;
-  }
+  if (!contents.ok()) contents = co_await read_source(whole.get_addresses(), first_skipped);
   if (contents.ok() && has_versions(contents->extents, run))
     co_return co_await write.send_data(std::move(contents->data));
   // The version of the link must never have other contents, so later ones replace it.
@@ -127,10 +128,30 @@ Task<Status> SlotWriter::link_run(std::span<const Location> run, Target target) 
   co_return absl::OkStatus();
 }
 
+// Giving up would end the epoch, and with it the reads of the tenant.
+Task<Result<BlockContents>> SlotWriter::read_source(BlockRange addresses, Version first_skipped) {
+  for (Ownership::Wakeup wakeup(ownership_); !ownership_.has_ended(); co_await wakeup.wait_for(kSourceRetryDelay)) {
+    Result<BlockContents> contents = co_await read_blocks_(addresses, QuorumRead::Mode::kData, first_skipped);
+    if (absl::IsDataLoss(contents.status()) && has_absent_member()) continue;
+    if (absl::IsDataLoss(contents.status()) && addresses.size() == 1) {
+      const Result<BlockContents> corrupt =
+          co_await read_blocks_(addresses, QuorumRead::Mode::kAnyVersions, first_skipped);
+      if (!corrupt.ok()) continue;
+      contents = co_await read_from_salvage_sources(ownership_, {corrupt->extents.front().version, addresses});
+    }
+    if (!absl::IsUnavailable(contents.status())) co_return contents;
+  }
+  co_return make_epoch_ended_error();
+}
+
+bool SlotWriter::has_absent_member() const {
+  const ShardRoute& route = ownership_.get_route();
+  return (route.find_unresponsive(kStallTime) & ~route.select_by_disk_state(proto::ShardMember::REMOVED)).any();
+}
+
 Task<Status> SlotWriter::copy_data(Location source, Version first_skipped, Target target) {
   FEDPOOL_COVER("snapshot.data_copied");
-  const Result<BlockContents> contents =
-      co_await read_blocks_(source.get_addresses(), QuorumRead::Mode::kData, first_skipped);
+  const Result<BlockContents> contents = co_await read_source(source.get_addresses(), first_skipped);
   if (contents.ok()) co_return co_await write_contents(*contents, source.offset, target);
   if (!absl::IsDataLoss(contents.status())) co_return contents.status();
   const auto [begin, end] = source.blocks;

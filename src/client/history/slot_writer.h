@@ -38,6 +38,9 @@ class SlotWriter {
 
  private:
   Task<Status> link_run(std::span<const Location> run, Target target);
+  // Waits while an absent member or salvage source may have the only intact copy. Only a single block is salvaged.
+  Task<Result<BlockContents>> read_source(BlockRange addresses, Version first_skipped);
+  [[nodiscard]] bool has_absent_member() const;
   Task<Status> copy_data(Location source, Version first_skipped, Target target);
   Task<Status> write_contents(const BlockContents& contents, uint64_t source_offset, Target target);
   Task<Status> wait_for_write_quorum();

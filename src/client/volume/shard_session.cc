@@ -375,20 +375,18 @@ Task<Status> ShardSession::wait_for_snapshot_space(TimePoint deadline) {
   FEDPOOL_COVER("snapshot.allowance_exhausted");
   const Runtime& runtime = locator_.get_pool().gateway.runtime;
   const Mutex::Guard lock = co_await snapshot_space_queue_.lock();
-  while (true) {
+  do {
     // A new epoch knows of the shortage once its history has read the control block.
     const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline, /*is_write=*/true);
+    if (absl::IsDeadlineExceeded(admission.status())) break;
     if (!admission.ok()) co_return admission.status();
     History& history = open_history();
-    const Status status = co_await History::Turn(history, /*is_exclusive=*/false).wait(deadline + kSpacePollInterval);
-    if (absl::IsCancelled(status)) continue;
+    if (!(co_await History::Turn(history, /*is_exclusive=*/false).wait(deadline + kSpacePollInterval)).ok()) continue;
     if (!history.lacks_space()) co_return absl::OkStatus();
-    if (runtime.get_time() >= deadline) {
-      co_return absl::ResourceExhaustedError(fmt::format("the snapshots of shard {} have no free space",
-                                                         locator_.get_route()->get_config().shard_index()));
-    }
-    co_await history.poll_space();
-  }
+    if (runtime.get_time() < deadline) co_await history.poll_space();
+  } while (runtime.get_time() < deadline);
+  co_return absl::ResourceExhaustedError(
+      fmt::format("the snapshots of shard {} have no free space", locator_.get_route()->get_config().shard_index()));
 }
 
 Task<Status> ShardSession::wait_for_tail_capacity(Ownership& ownership, RequestOptions& options) {

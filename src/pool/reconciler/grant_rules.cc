@@ -181,7 +181,7 @@ void prune_grant_records(ShardEditor& editor) {
       counters.set_rejected_award_count(counters.rejected_award_count() + (record.grant().is_standby() ? 0 : 1));
     }
   }
-  if (has_salvage_source_moved(editor.get_shard(), observations))
+  if (are_salvage_sources_outdated(editor.get_shard(), observations))
     editor.set_config(replication::renew_config(editor.get_config()));
 }
 

@@ -58,10 +58,12 @@ void update_salvage_sources(proto::ShardRecord& shard, const Observations& obser
   *shard.mutable_config()->mutable_salvage_sources() = std::move(sources);
 }
 
-bool has_salvage_source_moved(const proto::ShardRecord& shard, const Observations& observations) {
-  return std::ranges::any_of(shard.grants(), [&](const proto::GrantRecord& record) {
-    const proto::ShardMember* source = find_source(shard, record);
-    return source != nullptr && source->server().address() != observations.get_member(record).peer.server.address();
+bool are_salvage_sources_outdated(const proto::ShardRecord& shard, const Observations& observations) {
+  return std::ranges::any_of(shard.config().salvage_sources(), [&](const proto::ShardMember& source) {
+    return std::ranges::none_of(shard.grants(), [&](const proto::GrantRecord& record) {
+      return record.grant().grant_id() == source.grant_id() && is_salvage_source(shard, observations, record) &&
+             source.server().address() == observations.get_member(record).peer.server.address();
+    });
   });
 }
 

@@ -22,7 +22,7 @@ bool is_searched_salvage_source(const proto::ShardRecord& shard, const Observati
 void update_salvage_sources(proto::ShardRecord& shard, const Observations& observations,
                             const replication::ShardQuorum& quorum);
 
-// Whether a salvage source has another address than in the config.
-bool has_salvage_source_moved(const proto::ShardRecord& shard, const Observations& observations);
+// Whether a salvage source of the config has another address, or is none any more. An owner waits for each.
+bool are_salvage_sources_outdated(const proto::ShardRecord& shard, const Observations& observations);
 
 }  // namespace fedpool::pool

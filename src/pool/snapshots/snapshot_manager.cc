@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/log.h"
 #include "base/quantity.h"
 #include "pool/manager/change_confirmation.h"
@@ -15,7 +16,11 @@ namespace fedpool::pool {
 namespace {
 
 constexpr Duration kLockTimeout = 30s;
-constexpr int kMaxCutAttemptCount = 3;
+constexpr int kMaxCutFailureCount = 3;
+// Until then, an interrupted cut does not count as a failure.
+constexpr Duration kInterruptedCutTimeout = 10s;
+constexpr Duration kMinCutRetryDelay = 50ms;
+constexpr Duration kMaxCutRetryDelay = 1s;
 constexpr Duration kCutTimeout = 8s;
 // A cleanup that is cut short keeps its progress.
 constexpr Duration kCleanupTimeout = 10min;
@@ -103,7 +108,14 @@ Task<Result<uint64_t>> SnapshotManager::create_snapshots(const proto::CreateSnap
   if (const auto command = make_begin_command(state, request, 0); command.ok() && !command->volumes().empty())
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_below_limit());
   Status status;
-  for (int attempt = 1; attempt <= kMaxCutAttemptCount; ++attempt) {
+  const TimePoint retry_deadline = context_.get_time() + kInterruptedCutTimeout;
+  int attempt_count = 0;
+  for (int failure_count = 0; failure_count < kMaxCutFailureCount; ++attempt_count) {
+    // A move changes the config several times, and a change of the config or the owner interrupts a cut.
+    if (absl::IsAborted(status) && attempt_count > 1) {
+      const Duration delay = compute_backoff(kMinCutRetryDelay, kMaxCutRetryDelay, attempt_count - 2);
+      co_await sleep_for(context_.server.runtime, context_.server.runtime.get_random().add_jitter(delay));
+    }
     proto::SnapshotTask task;
     std::optional<uint64_t> created_id;
     FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change_([&] {
@@ -119,15 +131,18 @@ Task<Result<uint64_t>> SnapshotManager::create_snapshots(const proto::CreateSnap
       co_return absl::FailedPreconditionError("no snapshot was taken: " + get_message(confirmation.status()));
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_allowances(task));
     // A gateway that reaches the manager may be unable to reach a shard.
-    status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/attempt < kMaxCutAttemptCount, kCutTimeout);
-    if (!status.ok()) continue;
-    status = co_await commit_change_([&] { return make_complete_command(state, volume_ids, task.revision()); });
-    if (status.ok()) co_return task.revision();
-    if (!absl::IsAborted(status)) co_return status;
+    status =
+        co_await dispatcher_.run_task(task, /*may_use_gateway=*/failure_count + 1 < kMaxCutFailureCount, kCutTimeout);
+    if (status.ok()) {
+      status = co_await commit_change_([&] { return make_complete_command(state, volume_ids, task.revision()); });
+      if (status.ok()) co_return task.revision();
+      if (!absl::IsAborted(status)) co_return status;
+    }
+    if (!absl::IsAborted(status) || context_.get_time() >= retry_deadline) ++failure_count;
   }
   // The caller would take some of a runner's codes for an unknown outcome.
   co_return Status(absl::IsResourceExhausted(status) ? status.code() : absl::StatusCode::kAborted,
-                   fmt::format("no snapshot was taken in {} attempts: {}", kMaxCutAttemptCount, get_message(status)));
+                   fmt::format("no snapshot was taken in {} attempts: {}", attempt_count, get_message(status)));
 }
 
 Task<Status> SnapshotManager::wait_until_below_limit() {

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "replication/lost_block.h"
+#include "replication/version_merge.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/fault.h"
 
@@ -48,29 +49,53 @@ struct BlockCopy {
 
   const SimulatedServer* server;
   State state = State::kCorrupt;
-  Version version;
+  Extent extent{.is_zero = true};
+  Buffer data;
 };
 
 // Reads one block from the store of `server`, under each grant of its shard.
 Task<> read_stored_copies(const RunContext& context, const SimulatedServer& server,
-                          CopyCountMonitor::BlockAddress address, std::vector<BlockCopy>& copies) {
+                          CopyCountMonitor::BlockAddress address, Version first_skipped,
+                          std::vector<BlockCopy>& copies) {
   using enum BlockCopy::State;
   store::Store& store = server.get_instance()->get_store();
   const BlockRange blocks{address.block, address.block + 1};
   for (const GrantId grant_id : store.list_grants()) {
     if (context.control_plane.find_shard(grant_id) != std::pair(address.pool_id, address.shard_index)) continue;
     const store::ObjectId object_id{grant_id, address.volume_id};
-    const Result<store::BlockData> data = co_await store.read_blocks(object_id, blocks);
+    const auto filter = [first_skipped](Version version, uint64_t /*block_index*/) {
+      return version < first_skipped ? store::WriteVisibility::kVisible : store::WriteVisibility::kSkipped;
+    };
+    Task<Result<store::BlockData>> read = first_skipped == kMaxVersion
+                                              ? store.read_blocks(object_id, blocks)
+                                              : store.read_prior_blocks(object_id, blocks, filter);
+    const Result<store::BlockData> data = co_await read;
     if (!data.ok()) {
       const replication::ShardQuorum& placement =
           context.control_plane.get_latest_config(address.pool_id, address.shard_index);
-      if (absl::IsDataLoss(data.status()) && placement.find_member(grant_id)) copies.emplace_back(&server);
+      if (absl::IsDataLoss(data.status()) && placement.find_member(grant_id)) {
+        const Result<ExtentList> extents = co_await store.read_extents(object_id, blocks, {}, 1);
+        copies.push_back({&server, kCorrupt, replication::find_extent(extents.value_or(ExtentList()), address.block)});
+      }
       continue;
     }
     BlockCopy& copy = copies.emplace_back(&server);
     copy.state = replication::check_for_lost_blocks(object_id, blocks, *data).ok() ? kIntact : kMarker;
-    if (!data->extents.empty()) copy.version = data->extents.front().version;
+    if (!data->extents.empty()) copy.extent = data->extents.front();
+    if (copy.state == kIntact) copy.data = data->data;
   }
+}
+
+std::vector<BlockCopy> read_reachable_copies(RunContext& context, const SimulatedGateway& gateway,
+                                             const CopyCountMonitor::BlockAddress& address, Version first_skipped) {
+  std::vector<BlockCopy> copies;
+  for (SimulatedServer* server : context.list_servers()) {
+    if (!context.is_reachable(gateway.get_process(), *server)) continue;
+    server->get_tasks().spawn(read_stored_copies(context, *server, address, first_skipped, copies));
+    FEDPOOL_CHECK(context.cluster.wait_until([&] { return server->get_tasks().is_empty(); }, 5min),
+                  "liveness: unfinished read of the store of {}", server->get_name());
+  }
+  return copies;
 }
 
 bool was_version_corrupted(const RunContext& context, const CopyCountMonitor::BlockAddress& address, Version version) {
@@ -88,30 +113,36 @@ bool was_version_corrupted(const RunContext& context, const CopyCountMonitor::Bl
 }  // namespace
 
 std::vector<const SimulatedServer*> list_servers_with_lost_block(RunContext& context, const SimulatedGateway& gateway,
-                                                                 const CopyCountMonitor::BlockAddress& address) {
+                                                                 const CopyCountMonitor::BlockAddress& address,
+                                                                 Version first_skipped) {
   using enum BlockCopy::State;
-  std::vector<BlockCopy> copies;
-  for (SimulatedServer* server : context.list_servers()) {
-    if (!context.is_reachable(gateway.get_process(), *server)) continue;
-    server->get_tasks().spawn(read_stored_copies(context, *server, address, copies));
-    FEDPOOL_CHECK(context.cluster.wait_until([&] { return server->get_tasks().is_empty(); }, 5min),
-                  "liveness: unfinished read of the store of {}", server->get_name());
-  }
+  const std::vector<BlockCopy> copies = read_reachable_copies(context, gateway, address, first_skipped);
   std::vector<const SimulatedServer*> servers;
   for (const BlockCopy& copy : copies) {
     const auto can_replace = [&](const BlockCopy& other) {
-      return other.state == kIntact && other.version >= copy.version;
+      return other.state == kIntact && other.extent.version >= copy.extent.version;
     };
     if (copy.state == kCorrupt && context.corrupted_server_names.contains(copy.server->get_name())) {
       FEDPOOL_COVER("exception.corrupt_block");
       servers.push_back(copy.server);
     } else if (copy.state == kMarker && std::ranges::none_of(copies, can_replace) &&
-               was_version_corrupted(context, address, copy.version)) {
+               was_version_corrupted(context, address, copy.extent.version)) {
       FEDPOOL_COVER("exception.lost_block_marker");
       servers.push_back(copy.server);
     }
   }
   return servers;
+}
+
+NewestCopy read_newest_copy(RunContext& context, const SimulatedGateway& gateway,
+                            const CopyCountMonitor::BlockAddress& address) {
+  NewestCopy newest;
+  for (const BlockCopy& copy : read_reachable_copies(context, gateway, address, kMaxVersion)) {
+    if (copy.extent.version > newest.extent.version ||
+        (copy.extent.version == newest.extent.version && !copy.data.empty()))
+      newest = {copy.extent, copy.data};
+  }
+  return newest;
 }
 
 void lose_block(RunContext& context, Workload& workload) {

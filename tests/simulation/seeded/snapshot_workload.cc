@@ -9,6 +9,7 @@
 #include "replication/control_block.h"
 #include "replication/volume_layout.h"
 #include "simulation/seeded/availability.h"
+#include "simulation/seeded/block_loss.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/random_choices.h"
 
@@ -264,19 +265,44 @@ Task<Status> SnapshotWorkload::open_and_read(SimulatedGateway& gateway, const Ta
   co_return blocks.size() > 1 ? co_await query_changes(**snapshot, target, blocks) : absl::OkStatus();
 }
 
+// As for a live block, but for each address that the read needs: the control block, and the snapshot's contents.
+bool SnapshotWorkload::must_serve_block(SimulatedGateway& gateway, const Target& target, uint64_t block) {
+  const CheckedVolume& volume = target.workload->get_volume();
+  const proto::PoolLayout& pool = context_.control_plane.get_layouts().at(pool_id_);
+  const proto::VolumeLayout layout = *std::ranges::find(pool.volumes(), volume.get_name(), &proto::VolumeLayout::name);
+  CopyCountMonitor::BlockAddress address{pool_id_, volume.map_block(block).shard_index, VolumeId{layout.volume_id()},
+                                         replication::kControlBlockIndex};
+  const auto must_serve_address = [&](Version first_skipped) {
+    return must_serve_reads(context_, gateway, pool_id_, address.shard_index,
+                            list_servers_with_lost_block(context_, gateway, address, first_skipped));
+  };
+  if (!must_serve_address(kMaxVersion)) return false;
+  const auto record = std::ranges::find(layout.snapshots(), target.name, &proto::VolumeSnapshot::name);
+  const auto control = replication::ControlBlock::decode(read_newest_copy(context_, gateway, address).data);
+  if (record == layout.snapshots().end() || !control.ok()) return true;
+  const std::span<const replication::Cut> cuts = control->list_read_cuts(record->snapshot_id());
+  const uint64_t live_index = volume.map_block(block).blocks.begin;
+  for (const replication::Cut& cut : cuts) {
+    address.block = cut.slot * control->get_slot_blocks() + live_index;
+    const NewestCopy entry = read_newest_copy(context_, gateway, address);
+    if (replication::get_entry_kind(entry.extent) != replication::EntryKind::kHole)
+      return must_serve_address(kMaxVersion);
+  }
+  address.block = live_index;
+  return cuts.empty() || must_serve_address(cuts.front().version);
+}
+
 void SnapshotWorkload::check_required_read(SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
   std::vector<Target*> targets = list_remaining_targets();
   std::erase_if(targets, [&](const Target* target) {
     return &target->workload->get_volume() != &volume || target->confirmation_time == TimePoint::max();
   });
-  // The reachable copies of another address may be corrupt.
-  if (targets.empty() || !context_.corrupted_server_names.empty()) return;
+  if (targets.empty()) return;
   const Target& target = *draw_element(random_, targets);
-  const uint32_t shard_index = volume.map_block(block).shard_index;
   const Status status = context_.cluster.run_task(open_and_read(gateway, target, {block, block + 1}));
   FEDPOOL_COVER("snapshot.majority_read");
   if (status.ok() || target.may_be_deleted || is_accepted_loss(target, status) ||
-      !must_serve_reads(context_, gateway, pool_id_, shard_index))
+      !must_serve_block(gateway, target, block))
     return;
   log_cluster_state(context_);
   FEDPOOL_CHECK(status.ok(), "liveness: unreadable snapshot with a majority: {} block={}: {}", target.name, block,

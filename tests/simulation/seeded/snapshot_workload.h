@@ -64,6 +64,7 @@ class SnapshotWorkload {
   Task<Status> query_changes(client::Snapshot& snapshot, const Target& target, BlockRange blocks);
   Task<Status> open_and_read(SimulatedGateway& gateway, const Target& target, BlockRange blocks);
   void record_block(const client::Snapshot& snapshot, const Target& target, uint64_t block, const BlockValues& values);
+  bool must_serve_block(SimulatedGateway& gateway, const Target& target, uint64_t block);
   void check_unchanged_blocks() const;
   void read_remaining_snapshots();
   void wait_for_cleanup();

@@ -130,6 +130,26 @@ TEST_F(SnapshotSpace, RunsOutOnlyForWritesToVolumesWithSnapshots) {
   for (const int number : {0, 3, snapshot_count - 1}) EXPECT_TRUE(is_snapshot_intact(number)) << number;
 }
 
+TEST_F(SnapshotSpace, RunsOutWithTheSameErrorDuringATakeover) {
+  ASSERT_THAT(run_rounds(12), has_error(StatusCode::kResourceExhausted, "snapshots of shard"));
+  SimulatedGateway& other = cluster.add_gateway();
+  uint64_t offset = 0;
+  const auto write_block = [&] { return gateway.write("db", "disk", offset, Buffer::allocate_zeroed(kBlockBytes)); };
+  TimePoint start_time;
+  for (;; offset += kWriteBytes) {
+    ASSERT_LT(offset, kVolumeBytes);
+    start_time = cluster.get_simulation().get_time();
+    if (absl::IsResourceExhausted(cluster.run_task(write_block()))) break;
+  }
+  const Duration timeout = cluster.get_simulation().get_time() - start_time;
+  other.get_tasks().spawn([&]() -> Task<> {
+    co_await sleep_for(other.get_process(), timeout - 300ms);
+    EXPECT_OK(co_await other.read("db", "disk", offset, kBlockBytes));
+    other.get_process().pause();
+  });
+  EXPECT_THAT(cluster.run_task(write_block()), has_error(StatusCode::kResourceExhausted, "snapshots of shard"));
+}
+
 TEST_F(SnapshotSpace, IsFreedByTheOldestExpendableSnapshots) {
   ASSERT_OK(run_rounds(12, /*is_expendable=*/true));
   cluster.advance_time(10s);

@@ -406,6 +406,16 @@ TEST_F(Snapshots, GetANewIdAfterAPartialCut) {
   EXPECT_TRUE(wait_for_cleanup());
 }
 
+TEST_F(Snapshots, OutlastTheChangesOfTheOwnerDuringAMove) {
+  const TimePoint end_time = cluster.get_simulation().get_time() + 3s;
+  shards.inject_failure = [&](const auto&) {
+    return cluster.get_simulation().get_time() < end_time ? absl::AbortedError("the owner changed") : Status();
+  };
+  EXPECT_OK(create_snapshots({"a@1", "b@1"}));
+  EXPECT_LT(list_cuts().size(), 12);
+  EXPECT_TRUE(wait_for_cleanup());
+}
+
 TEST_F(Snapshots, LeaveNothingIfEveryAttemptFails) {
   int call_count = 0;
   shards.inject_failure = [&](const auto&) {

@@ -1,5 +1,6 @@
 // The data path of snapshots in one shard. The seeds of the focus `snapshots` cover the races.
 
+#include "client/history/cut_changes.h"
 #include "client/quorum/quorum_write.h"
 #include "client/snapshot/snapshot_tasks.h"
 #include "client/snapshot/striped_snapshot.h"
@@ -51,6 +52,16 @@ class SnapshotTest : public ShardFixture {
     snapshots.erase(std::ranges::find(snapshots, snapshot_id, &proto::VolumeSnapshot::snapshot_id));
     ++revision;
     EXPECT_OK(run_task(gateway, proto::SnapshotTask::CLEANUP));
+  }
+
+  // One step of a cleanup.
+  Task<Status> run_step(Gateway& gateway, CleanupPosition& position) {
+    SnapshotCatalog catalog{revision, layout.slot_blocks()};
+    for (const proto::VolumeSnapshot& snapshot : layout.snapshots())
+      catalog.snapshot_ids.insert(snapshot.snapshot_id());
+    ShardSession& session = **co_await gateway.volume.open_session(0);
+    const auto admission = co_await session.admit_history_change(gateway.volume.get_request_deadline());
+    co_return (co_await run_cleanup_step(session.open_history(), catalog, position)).status();
   }
 
   // Writes the value 1 to kBlock, and creates snapshot 1.
@@ -267,6 +278,8 @@ class SnapshotRule : public SnapshotTest, public testing::WithParamInterface<boo
     if (GetParam()) bug_.emplace(simulation::enable_planted_bug(name));
   }
 
+  [[nodiscard]] bool has_bug() const { return bug_.has_value(); }
+
  private:
   std::optional<decltype(simulation::enable_planted_bug(""))> bug_;
 };
@@ -298,6 +311,54 @@ TEST_P(SnapshotRule, EntryOnOnlyAMajorityGetsItsLastCopyBeforeTheRelease) {
   }
   ASSERT_EQ(get_usage(2).retained_bytes, 0);
   EXPECT_EQ(get_usage(2).data_bytes == get_usage(0).data_bytes, !GetParam());
+}
+
+// A read probes the first four slots before the others. The merge moves an entry from the fifth to the fourth.
+TEST_P(SnapshotRule, ReadNoticesAMergeBetweenItsProbes) {
+  plant_bug("snapshot.merge_without_control_write");
+  Gateway& writer = prepare_shard(3, 0);
+  for (int count = 0; count < 4; ++count) create_snapshot(writer);
+  ASSERT_OK(write_blocks(writer, kBlock, 2));
+  create_snapshot(writer);
+  ASSERT_OK(write_blocks(writer, kBlock, 3));
+  layout.mutable_snapshots()->DeleteSubrange(4, 1);
+  ++revision;
+  CleanupPosition position;
+  ASSERT_OK(simulation.run_task(run_step(writer, position)));
+  Gateway& reader = add_gateway();
+  StripedSnapshot snapshot(share_volume(reader), layout, 1);
+  ASSERT_OK(simulation.run_task(snapshot.read(kBlock * kBlockBytes, kBlockBytes)));
+  std::set<int> values;
+  for (int count = 0; count < 100; ++count) {
+    reader.tasks.spawn([&]() -> Task<> {
+      const Result<Buffer> data = co_await snapshot.read(kBlock * kBlockBytes, kBlockBytes);
+      values.insert(data.ok() ? *data->data() : kFailedRead);
+    });
+    simulation.advance_time(20us);
+  }
+  reader.process.pause();
+  ASSERT_OK(simulation.run_task(run_step(writer, position)));
+  reader.process.resume();
+  ASSERT_TRUE(simulation.wait_until([&] { return reader.tasks.is_empty(); }, 10s));
+  EXPECT_EQ(values, GetParam() ? (std::set{1, 2}) : std::set{1});
+}
+
+// Server 0 has a failed write above the cut, misses its seal, and then reports it as the prior version.
+TEST_P(SnapshotRule, AbortedWriteDoesNotCountAsAnEarlierOverwrite) {
+  plant_bug("snapshot.prior_version_ignores_seals");
+  Gateway& first_writer = prepare_shard(3, 1);
+  cut_links(first_writer, {1, 2, 3});
+  start_write(first_writer, kBlock, 2);
+  simulation.advance_time(10ms);
+  first_writer.process.pause();
+  Gateway& writer = add_gateway();
+  const simulation::PartitionId partition = cut_links(writer, {0});
+  ASSERT_OK(write_blocks(writer, 100, 3));
+  simulation.get_network().heal(partition);
+  simulation.advance_time(1500ms);  // It reconnects before the next fence, which would replace the failed write.
+  ASSERT_OK(write_blocks(writer, kBlock, 3));
+  simulation.advance_time(15s);
+  EXPECT_EQ(read_snapshot_block(writer, 1, kBlock), GetParam() ? kFailedRead : 1);
 }
 
 TEST_F(SnapshotTest, DeferredWriteIsDecidedBeforeTheCut) {
@@ -407,7 +468,7 @@ TEST_F(SnapshotTest, OutdatedCleanupClearsNoBlockThatAResizeHasMadeLive) {
 }
 
 // The block is corrupt on servers 0 and 1, and server 2 with the intact copy is absent while it is overwritten.
-class AbsentIntactCopy : public SnapshotTest {
+class AbsentIntactCopy : public SnapshotRule {
  protected:
   Gateway& hide_intact_copy() {
     Gateway& gateway = prepare_shard(3, 1);
@@ -416,7 +477,40 @@ class AbsentIntactCopy : public SnapshotTest {
     servers[2].process.pause();
     return gateway;
   }
+
+  // As a manager does.
+  void replace_absent_server() {
+    const proto::ShardMember source = make_members({2}).front();
+    commit_config(replication::begin_move(config, make_members({0, 1, 4})));
+    ASSERT_TRUE(simulation.wait_until([&] { return servers[4].get_status().synced_number == config.number(); }, 1min));
+    simulation.advance_time(10s);
+    ASSERT_GT(servers[4].get_status().corrupt_block_count, 0);
+    proto::ShardConfig next = replication::complete_sync(config);
+    *next.add_salvage_sources() = source;
+    commit_config(next);
+    simulation.advance_time(1s);
+  }
+
+  void restart_absent_server() {
+    stop_server(2);
+    rejoin_server(2);
+  }
+
+  bool has_entry(size_t server_index, uint32_t slot) {
+    return has_data(server_index, replication::get_slot_blocks(layout.slot_blocks(), slot, {kBlock, kBlock + 1}));
+  }
+
+  void expect_salvage(Gateway& gateway, uint64_t snapshot_id = 1) {
+    simulation.advance_time(20s);
+    EXPECT_EQ(read_block(gateway, kBlock), 2);
+    if (servers[2].process.is_paused()) servers[2].process.resume();
+    simulation.advance_time(1min);
+    EXPECT_EQ(read_block(gateway, kBlock), 2);
+    EXPECT_EQ(read_snapshot_block(gateway, snapshot_id, kBlock), has_bug() ? kFailedRead : 1);
+  }
 };
+class AbsentIntactCopyRule : public AbsentIntactCopy {};
+INSTANTIATE_TEST_SUITE_P(HasBug, AbsentIntactCopyRule, testing::Bool());
 
 TEST_F(AbsentIntactCopy, ReachesTheSnapshotIfItsServerIsStillAReplica) {
   Gateway& gateway = hide_intact_copy();
@@ -427,20 +521,95 @@ TEST_F(AbsentIntactCopy, ReachesTheSnapshotIfItsServerIsStillAReplica) {
   EXPECT_EQ(read_snapshot_block(gateway, 1, kBlock), 1);
 }
 
-TEST_F(AbsentIntactCopy, KnownIssueIsLostToTheSnapshotOnceItsServerIsReplaced) {
+// The links are sent before the gateway notices the failure, and reach only the corrupt copies.
+TEST_P(AbsentIntactCopyRule, ReachesTheSnapshotAfterARestartOfItsServer) {
+  plant_bug("snapshot.keep_deferred_link");
   Gateway& gateway = hide_intact_copy();
-  move_shard({0, 1, 4});
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  simulation.advance_time(5s);
+  ASSERT_TRUE(has_entry(0, 1));
+  restart_absent_server();
+  expect_salvage(gateway);
+}
+
+TEST_F(AbsentIntactCopy, ReachesTheSnapshotIfItsServerIsReplacedBeforeTheWrite) {
+  Gateway& gateway = hide_intact_copy();
+  replace_absent_server();
   ASSERT_OK(write_blocks(gateway, kBlock, 2));
   simulation.advance_time(20s);
-  servers[2].process.resume();
-  proto::ShardConfig next = config;
-  next.set_number(config.number() + 1);
-  *next.add_salvage_sources() = make_members({2}).front();
+  // Otherwise the manager would release the salvage source.
+  EXPECT_GT(servers[4].get_status().corrupt_block_count, 0);
+  expect_salvage(gateway);
+  EXPECT_EQ(servers[4].get_status().corrupt_block_count, 0);
+}
+
+TEST_F(AbsentIntactCopy, ReachesTheSnapshotIfItsServerIsReplacedAfterTheWrite) {
+  Gateway& gateway = hide_intact_copy();
+  ASSERT_OK(write_blocks(gateway, 100, 2));
+  simulation.advance_time(5s);
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  simulation.advance_time(5s);
+  replace_absent_server();
+  expect_salvage(gateway);
+}
+
+TEST_P(AbsentIntactCopyRule, ReachesASnapshotFromAfterTheReplacement) {
+  plant_bug("snapshot.link_suspect_block");
+  Gateway& gateway = hide_intact_copy();
+  replace_absent_server();
+  ASSERT_OK(write_blocks(gateway, 100, 2));
+  const uint64_t snapshot_id = create_snapshot(gateway);
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  expect_salvage(gateway, snapshot_id);
+}
+
+TEST_F(AbsentIntactCopy, StopsNoWriteOnceItsServerIsRemoved) {
+  Gateway& gateway = hide_intact_copy();
+  replace_absent_server();
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  proto::ShardConfig next = replication::renew_config(config);
+  next.clear_salvage_sources();
   commit_config(next);
-  simulation.advance_time(1min);
-  EXPECT_EQ(read_block(gateway, kBlock), 2);
-  // The snapshot should return 1.
+  for (uint64_t block = 100; block < 100 + 2 * kMaxTailWriteCount; ++block) ASSERT_OK(write_blocks(gateway, block, 2));
   EXPECT_EQ(read_snapshot_block(gateway, 1, kBlock), kFailedRead);
+}
+
+// Two owners whose settlements outlast the takeover timeout would keep deposing each other.
+TEST_F(AbsentIntactCopy, OfALongLinkDelaysASettlementOnlyBriefly) {
+  create_shard(2, 1);
+  Gateway& writer = add_gateway();
+  ASSERT_OK(write_blocks(writer, 0, 1, 64));
+  create_snapshot(writer);
+  simulation.advance_time(5s);
+  corrupt_blocks(0, 1);
+  servers[1].process.pause();
+  ASSERT_OK(write_blocks(writer, 0, 2, 64));
+  simulation.advance_time(5s);
+  ASSERT_TRUE(has_entry(0, 1));
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 2);
+  EXPECT_LT(simulation.get_time() - start_time, 3s);
+}
+
+TEST_P(AbsentIntactCopyRule, OfAnEntrySurvivesAMerge) {
+  plant_bug("snapshot.keep_deferred_link");
+  Gateway& gateway = prepare_shard(3, 1);
+  create_snapshot(gateway);
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  simulation.advance_time(15s);
+  for (const size_t index : {0, 1}) corrupt_blocks(index, 1);
+  layout.mutable_snapshots()->RemoveLast();
+  ++revision;
+  CleanupPosition position;
+  ASSERT_OK(simulation.run_task(run_step(gateway, position)));
+  servers[2].process.pause();
+  gateway.tasks.spawn([&]() -> Task<> { (co_await run_step(gateway, position)).IgnoreError(); });
+  simulation.advance_time(5s);
+  ASSERT_TRUE(has_entry(0, 1));
+  restart_absent_server();
+  expect_salvage(gateway);
+  EXPECT_OK(run_task(gateway, proto::SnapshotTask::CLEANUP));
+  EXPECT_EQ(read_snapshot_block(gateway, 1, kBlock), has_bug() ? kFailedRead : 1);
 }
 
 class LostSnapshotBlock : public SnapshotTest, public testing::WithParamInterface<bool> {};

@@ -186,6 +186,27 @@ TEST(ConfigTransitions, ConvergenceFreesNoCopyWhileReplicasShareARack) {
   }
 }
 
+TEST(ConfigTransitions, ConvergenceFreesNoCopyOnAnotherServerWhileReplicasAreTooFew) {
+  const proto::ShardConfig config = complete_sync(begin_move(make_config(3, 0), make_members(1, 2), 3));
+  MemberList added = make_members(10, 1);
+  added.front().mutable_server()->set_rack(config.replicas(0).server().rack());
+  const proto::ShardConfig with_standby = set_standbys(config, added);
+  EXPECT_FALSE(keeps_copies_after_sync(with_standby));
+  EXPECT_TRUE(keeps_copies_after_sync(
+      record_disk_state(with_standby, GrantId{added.front().grant_id()}, proto::ShardMember::REMOVED)));
+  *added.front().mutable_server() = config.replicas(0).server();
+  EXPECT_TRUE(keeps_copies_after_sync(set_standbys(config, added)));
+}
+
+TEST(ConfigTransitions, PartialRepairFreesOnlyCopiesInTheRacksOfItsReplicas) {
+  const proto::ShardConfig single = complete_sync(begin_move(make_config(3, 0), make_members(1, 1), 3));
+  const proto::ShardConfig moving = begin_move(single, make_members(1, 2), 3);
+  MemberList standbys = make_members(10, 1);
+  EXPECT_FALSE(keeps_copies_after_sync(set_standbys(moving, standbys)));
+  standbys.front().mutable_server()->set_rack(moving.next_replicas(1).server().rack());
+  EXPECT_TRUE(keeps_copies_after_sync(set_standbys(moving, standbys)));
+}
+
 TEST(ConfigTransitions, LossOfEveryReplicaIsAcceptedOnlyWithANewReplica) {
   proto::ShardConfig config = make_config(2, 1);
   for (const GrantId grant_id : {GrantId{1}, GrantId{2}}) {

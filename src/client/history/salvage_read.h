@@ -1,0 +1,11 @@
+#pragma once
+
+#include "client/quorum/quorum_read.h"
+
+namespace fedpool::client {
+
+// Reads exactly `block.version` of one block from the salvage sources of the epoch's config. Fails with kUnavailable
+// if a source that may have it does not answer, and otherwise with kDataLoss if none has it.
+Task<Result<BlockContents>> read_from_salvage_sources(Ownership& ownership, VersionedRange block);
+
+}  // namespace fedpool::client

@@ -46,8 +46,6 @@ Status validate_write(const BlockWrite& write) {
 
 static_assert(kMaxLogDeviceBytes <= to_byte_count(kMaxLogBlocks));
 
-Task<Status> return_status(Status status) { co_return status; }
-
 class DeviceStore final : public Store {
  public:
   DeviceStore(Scheduler& scheduler, Device& device, const Superblock& superblock, bool is_newly_formatted,
@@ -66,26 +64,19 @@ class DeviceStore final : public Store {
   void mirror_position(uint64_t* mirror) override { pipeline_.mirror_position(mirror); }
 
   Task<Status> write_blocks(BlockWrite write) override {
-    if (Status status = validate_write(write); !status.ok()) return return_status(std::move(status));
-    WriteRecord record{write.object_id, write.blocks, write.version, write.watermark, write.is_repair};
-    record.is_reversible = write.is_reversible && !write.is_repair;
-    record.priority = write.priority;
-    record.is_link = !write.link_sources.empty();
-    for (size_t index = 0; index < write.data.size() / kBlockBytes; ++index) {
-      const ByteSpan block = ByteSpan(write.data).subspan(to_byte_count(index), kBlockBytes);
-      record.checksums.push_back(keyed_checksum_.compute_checksum(block, write.checksums[index]));
+    FEDPOOL_CO_RETURN_IF_ERROR(validate_write(write));
+    const CompletionPtr completion = start_write(write);
+    while (!completion->is_finished) {
+      if (completion->is_awaiting_tail && write.handle_durable) write.handle_durable();
+      co_await completion->changed.wait();
     }
-    return pipeline_.submit_change({.record = std::move(record),
-                                    .data = std::move(write.data),
-                                    .is_deferrable = write.is_deferrable,
-                                    .link_sources = std::move(write.link_sources)},
-                                   {write.is_only_copy, std::move(write.handle_durable)});
+    co_return std::move(completion->status);
   }
 
   void expedite_writes() override { pipeline_.expedite_changes(); }
 
   Task<Status> discard_blocks(ObjectId object_id, Version through) override {
-    Status status = co_await pipeline_.submit_change({DiscardRecord{object_id, kAllBlocks, through}});
+    Status status = co_await pipeline_.submit_change(DiscardRecord{object_id, kAllBlocks, through});
     if (through != kMaxVersion) release_versions(object_id, {.through = through});
     co_return status;
   }
@@ -169,11 +160,11 @@ class DeviceStore final : public Store {
   [[nodiscard]] GrantUsage get_usage(GrantId grant_id) const override { return state_->index.get_usage(grant_id); }
 
   Task<Status> commit_metadata_for(MetadataUse use, std::vector<MetadataChange> changes) override {
-    return pipeline_.submit_change({MetadataRecord{std::move(changes), use}});
+    return pipeline_.submit_change(MetadataRecord{std::move(changes), use});
   }
 
   Task<Status> confirm_commits() override {
-    return pipeline_.submit_change({MetadataRecord{}}, {.needs_confirmation = true});
+    return pipeline_.submit_change(MetadataRecord{}, /*needs_confirmation=*/true);
   }
 
   [[nodiscard]] std::optional<std::string> get_metadata(std::string_view key) const override {
@@ -201,6 +192,28 @@ class DeviceStore final : public Store {
   [[nodiscard]] uint64_t get_metadata_reserved_bytes() const override { return state_->metadata.get_reserved_bytes(); }
 
  private:
+  // Moves the data out of `write`. If it were inlined, its variables would enlarge the coroutine frame of its caller.
+  [[gnu::noinline]] CompletionPtr start_write(BlockWrite& write) {
+    Change change{.data = std::move(write.data),
+                  .is_deferrable = write.is_deferrable,
+                  .link_sources = std::move(write.link_sources)};
+    auto& record = std::get<WriteRecord>(change.record);
+    record.object_id = write.object_id;
+    record.blocks = write.blocks;
+    record.version = write.version;
+    record.watermark = write.watermark;
+    record.is_repair = write.is_repair;
+    record.is_reversible = write.is_reversible && !write.is_repair;
+    record.priority = write.priority;
+    record.is_link = !change.link_sources.empty();
+    record.checksums = std::move(write.checksums);
+    record.checksums.resize(change.data.size() / kBlockBytes);
+    for (size_t index = 0; uint32_t& checksum : record.checksums) {
+      checksum = keyed_checksum_.compute_checksum(ByteSpan(change.data).subspan(to_byte_count(index++), kBlockBytes), checksum);
+    }
+    return pipeline_.start_change(std::move(change), write.is_only_copy);
+  }
+
   const Geometry geometry_;
   const ServerId server_id_;
   const bool is_newly_formatted_;

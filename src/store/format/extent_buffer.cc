@@ -1,9 +1,15 @@
 #include "store/format/extent_buffer.h"
 
+#include <bit>
+#include <ranges>
+
 #include "store/prefetch.h"
 
 namespace fedpool::store {
 namespace {
+
+// Of 300 random entries, the one of a block is usually within this distance of its estimated index.
+constexpr size_t kPrefetchMargin = 8;
 
 // Replaces `count` values from `offset` on. Reserves in small steps, because doubling would waste a third of the
 // memory.
@@ -22,72 +28,105 @@ void replace_values(std::vector<Value>& values, size_t offset, size_t count, std
 
 }  // namespace
 
-ExtentBuffer::Entry ExtentBuffer::Entry::from_extent(const StoredExtent& extent) {
-  return {.begin = static_cast<uint32_t>(extent.blocks.begin),
-          .address_or_last = static_cast<uint32_t>(extent.has_data() ? extent.address : extent.blocks.end - 1),
-          .epoch = extent.version.epoch,
-          .sequence = extent.version.sequence,
-          .address_high_bits = extent.address >> 32,
-          .data_block_count = extent.get_run().block_count};
-}
-
-StoredExtent ExtentBuffer::Entry::to_extent(const uint8_t* checksum_bytes) const {
-  if (data_block_count == 0) return {{begin, get_end()}, {epoch, sequence}};
-  return {{begin, get_end()}, {epoch, sequence}, uint64_t{address_high_bits} << 32 | address_or_last, checksum_bytes};
-}
-
-ExtentBuffer::ExtentBuffer(std::span<const StoredExtent> extents) : entries_(extents.size()) {
-  std::ranges::transform(extents, entries_.begin(), Entry::from_extent);
-  size_t byte_count = 0;
-  for (const StoredExtent& extent : extents) byte_count += extent.get_checksum_bytes().size();
-  checksum_bytes_.resize(byte_count);
-  for (auto output = checksum_bytes_.begin(); const StoredExtent& extent : extents) {
-    output = std::ranges::copy(extent.get_checksum_bytes(), output).out;
+ExtentBuffer::ExtentBuffer(std::span<const StoredExtent> extents) {
+  if (extents.empty()) return;
+  entries_.reserve(extents.size());
+  for (const StoredExtent& extent : extents) {
+    entries_.push_back(make_entry(extent, checksum_table_));
+    data_block_count_ += entries_.back().data_block_count;
   }
+  if (!checksum_table_.empty()) {
+    checksum_table_.shrink_to_fit();
+    update_offsets(0, checksum_table_.size());
+  }
+  first_begin_ = entries_.front().begin;
+  last_begin_ = entries_.back().begin;
 }
 
-ExtentBuffer::Position ExtentBuffer::find_entry(uint64_t block_index) const {
-  if (entries_.empty() || entries_.back().get_end() <= block_index) return {entries_.size(), checksum_bytes_.size()};
-  Position position;
-  for (; entries_[position.index].get_end() <= block_index; ++position.index) {
-    position.checksum_offset += entries_[position.index].data_block_count * kEncodedChecksumBytes;
+ExtentBuffer::Entry ExtentBuffer::make_entry(const StoredExtent& extent, std::vector<uint8_t>& table) {
+  Entry entry{.begin = static_cast<uint32_t>(extent.blocks.begin),
+              .address_or_last = static_cast<uint32_t>(extent.has_data() ? extent.address : extent.blocks.end - 1),
+              .epoch = extent.version.epoch,
+              .sequence = extent.version.sequence,
+              .address_high_bits = extent.address >> 32,
+              .data_block_count = extent.get_run().block_count};
+  const ByteSpan checksums = extent.get_checksum_bytes();
+  if (entry.data_block_count == 1) std::copy_n(checksums.begin(), kEncodedChecksumBytes, entry.checksum_or_offset.begin());
+  if (entry.data_block_count > 1) table.insert(table.end(), checksums.begin(), checksums.end());
+  return entry;
+}
+
+StoredExtent ExtentBuffer::get_extent(size_t index) const {
+  const Entry& entry = entries_[index];
+  StoredExtent extent{{entry.begin, entry.get_end()}, {entry.epoch, entry.sequence}};
+  if (entry.data_block_count == 0) return extent;
+  extent.address = uint64_t{entry.address_high_bits} << 32 | entry.address_or_last;
+  extent.checksum_bytes = entry.data_block_count == 1
+                              ? entry.checksum_or_offset.data()
+                              : checksum_table_.data() + std::bit_cast<uint32_t>(entry.checksum_or_offset);
+  return extent;
+}
+
+size_t ExtentBuffer::estimate_index(uint64_t block_index) const {
+  return (std::clamp<uint64_t>(block_index, first_begin_, last_begin_) - first_begin_) * entries_.size() /
+         (uint64_t{last_begin_} - first_begin_ + 1);
+}
+
+size_t ExtentBuffer::find_entry(uint64_t block_index) const {
+  if (entries_.empty()) return 0;
+  size_t index = estimate_index(block_index);
+  while (index > 0 && entries_[index].begin > block_index) --index;
+  while (index < entries_.size() && entries_[index].get_end() <= block_index) ++index;
+  return index;
+}
+
+size_t ExtentBuffer::update_offsets(size_t first_index, size_t table_bytes) {
+  for (Entry& entry : std::span(entries_).subspan(first_index) | std::views::reverse) {
+    if (entry.get_table_bytes() == 0) continue;
+    table_bytes -= entry.get_table_bytes();
+    entry.checksum_or_offset = std::bit_cast<decltype(Entry::checksum_or_offset)>(static_cast<uint32_t>(table_bytes));
   }
-  return position;
+  return table_bytes;
 }
 
 void ExtentBuffer::replace_range(BlockRange blocks, const StoredExtent* replacement) {
-  auto [first, checksum_offset] = find_entry(blocks.begin);
+  const size_t first = find_entry(blocks.begin);
   size_t last = first;
-  size_t replaced_block_count = 0;
+  size_t old_table_bytes = 0;
   for (; last < entries_.size() && entries_[last].begin < blocks.end; ++last) {
-    replaced_block_count += entries_[last].to_extent(nullptr).clip_to(blocks).get_run().block_count;
+    old_table_bytes += entries_[last].get_table_bytes();
+    data_block_count_ -= entries_[last].data_block_count;
   }
 
   absl::InlinedVector<Entry, 3> new_entries;
-  if (first < last && entries_[first].begin < blocks.begin) {
-    new_entries.push_back(Entry::from_extent(entries_[first].to_extent(nullptr).clip_to({0, blocks.begin})));
-    checksum_offset += new_entries.back().data_block_count * kEncodedChecksumBytes;
-  }
-  if (replacement != nullptr) new_entries.push_back(Entry::from_extent(*replacement));
+  std::vector<uint8_t> new_table;
+  const auto add_extent = [&](const StoredExtent& extent) {
+    data_block_count_ += new_entries.emplace_back(make_entry(extent, new_table)).data_block_count;
+  };
+  if (first < last && entries_[first].begin < blocks.begin) add_extent(get_extent(first).clip_to({0, blocks.begin}));
+  if (replacement != nullptr) add_extent(*replacement);
   if (first < last && entries_[last - 1].get_end() > blocks.end) {
-    const BlockRange suffix{blocks.end, kAllBlocks.end};
-    new_entries.push_back(Entry::from_extent(entries_[last - 1].to_extent(nullptr).clip_to(suffix)));
+    add_extent(get_extent(last - 1).clip_to({blocks.end, kAllBlocks.end}));
   }
   replace_values<Entry>(entries_, first, last - first, new_entries);
-  replace_values(checksum_bytes_, checksum_offset, replaced_block_count * kEncodedChecksumBytes,
-                 replacement != nullptr ? replacement->get_checksum_bytes() : ByteSpan());
+  if (old_table_bytes > 0 || !new_table.empty()) {
+    const size_t offset = update_offsets(first, checksum_table_.size() - old_table_bytes + new_table.size());
+    replace_values<uint8_t>(checksum_table_, offset, old_table_bytes, new_table);
+  }
+  if (entries_.empty()) return;
+  if (first == 0) first_begin_ = entries_.front().begin;
+  if (first + new_entries.size() == entries_.size()) last_begin_ = entries_.back().begin;
 }
 
-void ExtentBuffer::prefetch_entries() const {
-  prefetch_values(std::span(entries_));
-  prefetch_values(std::span(checksum_bytes_));
+void ExtentBuffer::prefetch_entry(uint64_t block_index) const {
+  const size_t estimate = estimate_index(block_index);
+  const size_t first = estimate - std::min(estimate, kPrefetchMargin);
+  prefetch_values(std::span(entries_).subspan(first, std::min(2 * kPrefetchMargin, entries_.size() - first)));
 }
 
 bool ExtentBuffer::visit_extents(BlockRange blocks, ExtentVisitor visitor) const {
-  for (auto [index, checksum_offset] = find_entry(blocks.begin);
-       index < entries_.size() && entries_[index].begin < blocks.end; ++index) {
-    if (!visitor(entries_[index].to_extent(checksum_bytes_.data() + checksum_offset).clip_to(blocks))) return false;
-    checksum_offset += entries_[index].data_block_count * kEncodedChecksumBytes;
+  for (size_t index = find_entry(blocks.begin); index < entries_.size() && entries_[index].begin < blocks.end; ++index) {
+    if (!visitor(get_extent(index).clip_to(blocks))) return false;
   }
   return true;
 }

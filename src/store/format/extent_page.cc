@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "store/block_store.h"
+#include "store/prefetch.h"
 
 namespace fedpool::store {
 namespace {
@@ -188,6 +189,14 @@ size_t ExtentPage::estimate_row(uint64_t block_index) const {
   const uint64_t first = header_.first_begin;
   const uint64_t last = header_.last_begin;
   return (std::clamp(block_index, first, last) - first) * header_.row_count / (last - first + 1);
+}
+
+void ExtentPage::prefetch_row(uint64_t block_index) const {
+  const size_t estimate = estimate_row(block_index);
+  const size_t begin = get_row_offset(estimate - std::min(estimate, kSearchMargin));
+  const size_t end = get_row_offset(std::min<size_t>(estimate + kSearchMargin + 1, header_.row_count));
+  prefetch_values(ByteSpan(bytes_).subspan(begin, end - begin));
+  __builtin_prefetch(bytes_.data() + get_epoch_offset(0));
 }
 
 size_t ExtentPage::count_rows_before(uint64_t block_index) const {

@@ -26,7 +26,7 @@ class ExtentPage {
   // Visits the extents above version `after` in order, clipped to `blocks`. Returns false if `visitor` did.
   bool visit_extents(BlockRange blocks, Version after, ExtentVisitor visitor) const;
   // Starts loading the row of `block_index` into the CPU cache.
-  void prefetch_row(uint64_t block_index) const { __builtin_prefetch(get_row(estimate_row(block_index))); }
+  void prefetch_row(uint64_t block_index) const;
   [[nodiscard]] ByteSpan get_bytes() const { return ByteSpan(bytes_).first(bytes_.size() - kPaddingBytes); }
 
  private:

@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "store/index/object_snapshot.h"
+#include "store/prefetch.h"
 
 namespace fedpool::store {
 namespace {
@@ -123,18 +124,20 @@ void BlockIndex::assign_extent(Leaf& leaf, const StoredExtent& extent) {
 
 void BlockIndex::apply_effect(ObjectId object_id, Object& object, const RecordEffect& effect, Version watermark) {
   const uint64_t old_block_count = object.leaves.get_summary().data_block_count;
-  for (const StoredExtent& extent : effect.removed) {
-    object.leaves.update_leaves(extent.blocks, [&](Leaf& leaf, BlockRange leaf_blocks) {
-      leaf.summary -= ExtentSummary::from_extent(extent.clip_to(leaf_blocks));
-    });
-  }
+  std::span<const StoredExtent> removed = effect.removed;
   // A split recomputes the summaries, so it must wait until they match the extents again.
   std::vector<uint64_t> large_leaf_begins;
   for (const StoredExtent& extent : effect.added) {
     object.end_block = std::max(object.end_block, extent.blocks.end);
     object.leaves.update_leaves(extent.blocks, [&](Leaf& leaf, BlockRange leaf_blocks) {
+      const StoredExtent part = extent.clip_to(leaf_blocks);
+      while (!removed.empty() && removed.front().blocks.overlaps(part.blocks)) {
+        leaf.summary -= ExtentSummary::from_extent(removed.front().clip_to(part.blocks));
+        if (removed.front().blocks.end > part.blocks.end) break;
+        removed = removed.subspan(1);
+      }
       const bool was_large = should_split(leaf);
-      assign_extent(leaf, extent.clip_to(leaf_blocks));
+      assign_extent(leaf, part);
       if (!was_large && should_split(leaf)) large_leaf_begins.push_back(leaf_blocks.begin);
     });
   }
@@ -348,7 +351,7 @@ bool BlockIndex::apply_record(PageMoveRecord& record, std::vector<BlockRun>& fre
   return true;
 }
 
-void BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) const {
+BlockIndex::LeafViewList BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) const {
   absl::InlinedVector<const LeafDirectory*, kMaxTransferBlocks> directories;
   for (const WriteRecord* record : records) {
     directories.push_back(&get_object(record->object_id).leaves);
@@ -357,9 +360,19 @@ void BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) co
   }
   for (int depth = 0; depth < LeafDirectory::kPrefetchDepth; ++depth) {
     for (size_t index = 0; index < records.size(); ++index) {
-      directories[index]->prefetch_leaf(records[index]->blocks.begin, depth);
+      directories[index]->prefetch_slots(records[index]->blocks.begin, depth);
     }
   }
+  LeafViewList views;
+  for (size_t index = 0; index < records.size(); ++index) {
+    prefetch_values(std::span(views.emplace_back(directories[index]->find_leaf(records[index]->blocks.begin)).leaf, 1));
+  }
+  for (int depth = 0; depth < Leaf::kPrefetchDepth; ++depth) {
+    for (size_t index = 0; index < records.size(); ++index) {
+      views[index].leaf->prefetch_extent(records[index]->blocks.begin, depth);
+    }
+  }
+  return views;
 }
 
 bool BlockIndex::load_record(const ObjectRecord& record) {

@@ -61,8 +61,10 @@ class BlockIndex {
   [[nodiscard]] bool apply_record(PageMoveRecord& record, std::vector<BlockRun>& freed_runs);
   [[nodiscard]] bool apply_record(FlushRecord& record, std::vector<BlockRun>& freed_runs);
 
-  // Starts loading what applying `records` needs into the CPU cache, with overlapping misses.
-  void prefetch_leaves(std::span<const WriteRecord* const> records) const;
+  // Starts loading what resolving and applying `records` needs into the CPU cache, with overlapping misses. Returns the
+  // leaf of the first block of each.
+  using LeafViewList = absl::InlinedVector<LeafView, 64>;
+  LeafViewList prefetch_leaves(std::span<const WriteRecord* const> records) const;
 
   // Each adds the next record of a checkpoint, and returns false if it is out of order.
   [[nodiscard]] bool load_record(const ObjectRecord& record);

@@ -1,12 +1,17 @@
 #include "store/index/leaf.h"
 
 #include "base/check.h"
+#include "store/prefetch.h"
 
 namespace fedpool::store {
 
-void Leaf::prefetch_extent(uint64_t block_index) const {
-  recent.prefetch_entries();
-  if (const ExtentPage* contents = page ? page->find_contents() : nullptr) contents->prefetch_row(block_index);
+void Leaf::prefetch_extent(uint64_t block_index, int depth) const {
+  if (depth == 0) {
+    recent.prefetch_entry(block_index);
+    __builtin_prefetch(page.get());
+  } else if (const ExtentPage* contents = page ? page->find_contents() : nullptr) {
+    depth == 1 ? prefetch_values(std::span(contents, 1)) : contents->prefetch_row(block_index);
+  }
 }
 
 bool Leaf::visit_extents(BlockRange blocks, Version after, ExtentVisitor visitor) const {

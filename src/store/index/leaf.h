@@ -22,8 +22,10 @@ struct Leaf {
   // Whether visit_extents() reads the page, and whether it would fail because the page is not in memory.
   [[nodiscard]] bool needs_page(Version after) const { return page && page->get_version_bound() > after; }
   [[nodiscard]] bool lacks_page(Version after = {}) const { return needs_page(after) && !page->is_loaded(); }
-  // Starts loading what a lookup of `block_index` needs into the CPU cache.
-  void prefetch_extent(uint64_t block_index) const;
+  // A lookup follows this many pointers to memory that is rarely in the CPU cache.
+  static constexpr int kPrefetchDepth = 3;
+  // Starts loading the target of the pointer at `depth`. It reads those before, so they should be loaded already.
+  void prefetch_extent(uint64_t block_index, int depth) const;
   // Visits the extents above version `after` in order, clipped to `blocks`. Returns false if `visitor` did.
   bool visit_extents(BlockRange blocks, Version after, ExtentVisitor visitor) const;
 };

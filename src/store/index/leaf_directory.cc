@@ -72,12 +72,9 @@ LeafView LeafDirectory::get_view(Position position) const {
 
 LeafView LeafDirectory::find_leaf(uint64_t block_index) const { return get_view(find_position(block_index)); }
 
-void LeafDirectory::prefetch_leaf(uint64_t block_index, int depth) const {
+void LeafDirectory::prefetch_slots(uint64_t block_index, int depth) const {
   const SlotList& slots = *branches_[find_element(branches_, block_index)].slots;
-  if (depth == 0) return prefetch_values(std::span(&slots, 1));
-  if (depth == 1) return prefetch_values(std::span(slots));
-  const Leaf& leaf = *slots[find_element(slots, block_index)].leaf;
-  depth == 2 ? prefetch_values(std::span(&leaf, 1)) : leaf.recent.prefetch_entries();
+  depth == 0 ? prefetch_values(std::span(&slots, 1)) : prefetch_values(std::span(slots));
 }
 
 bool LeafDirectory::is_aligned(BlockRange blocks) const {

@@ -29,10 +29,9 @@ class LeafDirectory {
   // The remaining functions require a leaf at block 0.
 
   [[nodiscard]] LeafView find_leaf(uint64_t block_index) const;
-  // A lookup follows this many pointers to memory that is rarely in the CPU cache.
-  static constexpr int kPrefetchDepth = 4;
-  // Starts loading the target of the pointer at `depth`. It reads those before, so they should be loaded already.
-  void prefetch_leaf(uint64_t block_index, int depth) const;
+  // As Leaf::prefetch_extent(), for the pointers up to the leaf.
+  static constexpr int kPrefetchDepth = 2;
+  void prefetch_slots(uint64_t block_index, int depth) const;
   // Whether `blocks` consists of whole leaves.
   [[nodiscard]] bool is_aligned(BlockRange blocks) const;
   // Visits in order the leaves that overlap `blocks`. Returns false if `visitor` did.

@@ -4,7 +4,7 @@
 
 namespace fedpool::store {
 
-// What a record changes in the blocks of its object. It follows from the record alone.
+// What a record changes in the blocks of its object. It follows from the record alone. Each list is sorted.
 struct RecordEffect {
   StoredExtentList removed;
   StoredExtentList added;       // Covers `removed`. The checksums belong to the record.

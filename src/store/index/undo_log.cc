@@ -40,17 +40,22 @@ uint64_t UndoEntry::count_data_blocks() const {
 }
 
 std::span<const UndoEntry> UndoLog::get_entries(VersionRange versions) const {
+  // Most writes repeat the watermark of the previous one, and have the highest version.
+  if (entries_.empty() || entries_.front().version > versions.through) return {entries_.begin(), entries_.begin()};
   const auto first = std::ranges::upper_bound(entries_, versions.after, {}, &UndoEntry::version);
   return {first, std::ranges::upper_bound(first, entries_.end(), versions.through, {}, &UndoEntry::version)};
 }
 
 UndoEntry& UndoLog::add_entry(UndoEntry entry) {
+  if (entries_.empty() || entries_.back().version <= entry.version) return entries_.emplace_back(std::move(entry));
   const auto position = std::ranges::upper_bound(entries_, entry.version, {}, &UndoEntry::version);
   return *entries_.insert(position, std::move(entry));
 }
 
 void UndoLog::remove_entries(VersionRange versions) {
-  std::erase_if(entries_, [&](const UndoEntry& entry) { return versions.contains(entry.version); });
+  const std::span<const UndoEntry> removed = get_entries(versions);
+  const auto first = entries_.begin() + (removed.data() - entries_.data());
+  entries_.erase(first, first + std::ssize(removed));
 }
 
 bool UndoLog::has_replacement(Version version, BlockRange blocks) const {

@@ -4,15 +4,18 @@
 
 namespace fedpool::store {
 
+void Completion::finish(const Status& result) {
+  status = result;
+  is_finished = true;
+  changed.notify_all();
+}
+
 void Change::report_awaiting_tail() const {
-  if (completion && !std::exchange(completion->is_awaiting_tail, true)) completion->finished.notify_all();
+  if (completion && !std::exchange(completion->is_awaiting_tail, true)) completion->changed.notify_all();
 }
 
 void Change::finish(const Status& status) const {
-  if (!completion) return;
-  completion->status = status;
-  completion->is_awaiting_tail = false;
-  completion->finished.notify_all();
+  if (completion) completion->finish(status);
 }
 
 Change Change::split_prefix(uint64_t end) {

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <memory>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
+#include "base/memory_cache.h"
 #include "runtime/condition.h"
 #include "store/format/records.h"
 #include "store/index/page_cache.h"
@@ -14,18 +15,27 @@ struct LoggedBlock {
   BlockAddress home;  // Allocated. kNoAddress stands for the block that the write replaces.
 };
 
+// The progress of a change, which it shares with the task that waits for it.
+struct Completion : boost::intrusive_ref_counter<Completion, boost::thread_unsafe_counter>, CacheAllocated {
+  Completion(Scheduler& scheduler, bool needs_confirmation)
+      : changed(scheduler), needs_confirmation(needs_confirmation) {}
+
+  void finish(const Status& result);
+
+  Condition changed;  // Notified when is_awaiting_tail or is_finished is set.
+  Status status;
+  const bool needs_confirmation;  // See BlockWrite::is_only_copy.
+  bool is_awaiting_tail = false;  // Of a later commit.
+  bool is_finished = false;
+};
+
+using CompletionPtr = boost::intrusive_ptr<Completion>;
+
 // A journal record that is not yet durable, with its data.
 struct Change {
-  struct Completion {
-    Condition finished;
-    Status status;
-    bool needs_confirmation = false;  // See BlockWrite::is_only_copy.
-    bool is_awaiting_tail = false;    // Of a later commit. `finished` is also notified when this is set.
-  };
-
   JournalRecord record;
   Buffer data;
-  std::shared_ptr<Completion> completion;             // Null in all parts of a split change but the last.
+  CompletionPtr completion;             // Null in all parts of a split change but the last.
   PinnedPages pages;                                  // Those for which the change waits.
   uint64_t replaced_extent_count = 0;                 // By the earlier parts, at least one for each.
   absl::InlinedVector<LoggedBlock, 1> logged_blocks;  // Sorted.

@@ -9,6 +9,7 @@ namespace {
 
 // A change that has replaced this many extents moves to the end of the queue after each further part.
 constexpr uint64_t kMaxUninterruptedExtents = 4096;
+constexpr size_t kPrefetchedChangeCount = 64;
 
 BlockChecksums list_checksums(const StoredExtentList& extents) {
   BlockChecksums checksums;
@@ -22,23 +23,38 @@ BlockChecksums list_checksums(const StoredExtentList& extents) {
 
 }  // namespace
 
-void ChangeQueue::push_change(Change change) {
-  const auto [object_id, blocks] = get_record_range(change.record);
-  if (std::holds_alternative<WriteRecord>(change.record)) {
-    // Only a long write of zeros has leaves between these two, and it rarely needs their pages.
-    const LeafDirectory& leaves = index_.get_object(object_id).leaves;
-    for (const uint64_t block_index : {blocks.begin, blocks.end - 1}) {
-      leaves.prefetch_leaf(block_index, /*depth=*/1);
-      const auto [leaf_blocks, leaf] = leaves.find_leaf(block_index);
-      leaf->lacks_page() ? change.pages.add_page(leaf->page) : leaf->prefetch_extent(block_index);
-      if (blocks.end <= leaf_blocks.end) break;
-    }
-    loader_.start_loads(change.pages);
-  }
+void ChangeQueue::push_change(Change&& change) {
   changes_.push_back(std::move(change));
+  ++unprepared_count_;
+}
+
+void ChangeQueue::prepare_changes() {
+  while (unprepared_count_ > 0) {
+    absl::InlinedVector<Change*, kPrefetchedChangeCount> changes;
+    absl::InlinedVector<const WriteRecord*, kPrefetchedChangeCount> writes;
+    for (; unprepared_count_ > 0 && writes.size() < kPrefetchedChangeCount; --unprepared_count_) {
+      Change& change = changes_[changes_.size() - unprepared_count_];
+      if (const auto* write = std::get_if<WriteRecord>(&change.record)) {
+        changes.push_back(&change);
+        writes.push_back(write);
+      }
+    }
+    for (size_t index = 0; const LeafView first : index_.prefetch_leaves(writes)) {
+      const WriteRecord& write = *writes[index];
+      PinnedPages& pages = changes[index++]->pages;
+      if (first.leaf->lacks_page()) pages.add_page(first.leaf->page);
+      // Only a long write of zeros has leaves between these two, and it rarely needs their pages.
+      if (write.blocks.end > first.blocks.end) {
+        const Leaf& last = *index_.get_object(write.object_id).leaves.find_leaf(write.blocks.end - 1).leaf;
+        if (last.lacks_page()) pages.add_page(last.page);
+      }
+      loader_.start_loads(pages);
+    }
+  }
 }
 
 const JournalRecord* ChangeQueue::resolve_first() {
+  prepare_changes();
   while (!changes_.empty()) {
     const Resolution resolution = try_resolve_first();
     if (resolution == Resolution::kMustWait) break;
@@ -122,12 +138,12 @@ ChangeQueue::Resolution ChangeQueue::load_pages(Change& change, PinnedPages page
   return Resolution::kQueueChanged;
 }
 
-Change ChangeQueue::take_first() {
-  Change change = std::move(changes_.front());
+void ChangeQueue::move_first(std::vector<Change>& destination) {
+  Change& change = destination.emplace_back(std::move(changes_.front()));
   changes_.pop_front();
   change.pages = {};
   if (clear_record_) change.record = *std::exchange(clear_record_, std::nullopt);
-  if (change.completion) return change;
+  if (change.completion) return;
 
   const StoredExtentList* previous = find_previous_extents(change.record);
   Change& last_part = *std::ranges::find_if(changes_, [](const Change& part) { return part.completion != nullptr; });
@@ -137,7 +153,6 @@ Change ChangeQueue::take_first() {
     changes_.push_back(std::move(last_part));
     changes_.pop_front();
   }
-  return change;
 }
 
 void ChangeQueue::split_first(uint64_t end) {
@@ -146,6 +161,7 @@ void ChangeQueue::split_first(uint64_t end) {
 }
 
 void ChangeQueue::reject_first(const Status& status) {
+  prepare_changes();
   while (!changes_.front().completion) changes_.pop_front();
   const Change& change = changes_.front();
   // kResourceExhausted promises that nothing has changed.

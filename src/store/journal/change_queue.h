@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/cache_allocator.h"
 #include "store/index/page_loader.h"
 #include "store/journal/record_resolver.h"
 
@@ -14,12 +15,14 @@ class ChangeQueue {
   ChangeQueue(const BlockIndex& index, const RecordResolver& resolver, PageLoader& loader)
       : index_(index), resolver_(resolver), loader_(loader) {}
 
-  void push_change(Change change);
+  void push_change(Change&& change);
+  // Starts loading the pages of the new changes, and what they need of the index into the CPU cache.
+  void prepare_changes();
   // Returns the record for the first change, or for a prefix that it splits off, given the present pending records.
   // Returns null if there is none yet. Fails the changes whose pages cannot be read.
   const JournalRecord* resolve_first();
-  // Removes the first change, with the record of the preceding resolve_first().
-  Change take_first();
+  // Moves the first change to the end of `destination`, with the record of the preceding resolve_first().
+  void move_first(std::vector<Change>& destination);
   // Makes the blocks of the first change before `end` a change of their own.
   void split_first(uint64_t end);
   // Fails the first change, with all its remaining parts.
@@ -40,7 +43,8 @@ class ChangeQueue {
   const BlockIndex& index_;
   const RecordResolver& resolver_;
   PageLoader& loader_;
-  std::deque<Change> changes_;
+  std::deque<Change, CacheAllocator<Change>> changes_;
+  size_t unprepared_count_ = 0;  // They are the last changes.
   std::optional<JournalRecord> clear_record_;  // Replaces the record of the first change.
 };
 

@@ -15,6 +15,8 @@ constexpr uint64_t kMaxCommitBlocks = 64;
 constexpr uint64_t kMinBulkWriteBlocks = 16;
 constexpr uint64_t kMaxBulkCommitBlocks = 4 * kMaxTransferBlocks;
 constexpr size_t kMaxCommitChanges = 256;
+// The flushes and releases that join a commit.
+constexpr size_t kTypicalAddedChanges = 4;
 // Further small changes gain more from sharing a commit than from starting at once.
 constexpr size_t kMaxSmallCommitsInFlight = 4;
 // Bounds the time for which the commits in flight occupy the event loop when they start, and when they complete.
@@ -73,7 +75,7 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
               std::bind_front(&CommitPipeline::fail_permanently, this)),
       maintenance_(
           scheduler, geometry, state.index, allocator_.get_page_space(), loader_, options_,
-          [this](JournalRecord record) { return submit_change({std::move(record)}); }, commit_timer_) {
+          [this](JournalRecord record) { return submit_change(std::move(record)); }, commit_timer_) {
   if (options_.defragments) {
     defragmenter_.emplace(scheduler, state.index, allocator_, reader_, loader_, write_back_, options_);
   }
@@ -87,9 +89,14 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
   if (!state.index.get_garbage().empty()) commit_timer_.post();
 }
 
-Task<Status> CommitPipeline::submit_change(Change change, SubmitOptions options) {
-  const auto completion =
-      std::make_shared<Change::Completion>(Condition(scheduler_), Status(), options.needs_confirmation);
+Task<Status> CommitPipeline::submit_change(JournalRecord record, bool needs_confirmation) {
+  const CompletionPtr completion = start_change({std::move(record)}, needs_confirmation);
+  while (!completion->is_finished) co_await completion->changed.wait();
+  co_return std::move(completion->status);
+}
+
+CompletionPtr CommitPipeline::start_change(Change&& change, bool needs_confirmation) {
+  CompletionPtr completion = new Completion(scheduler_, needs_confirmation);
   const bool is_maintenance = std::holds_alternative<FlushRecord>(change.record) ||
                               std::holds_alternative<ReclaimRecord>(change.record) ||
                               std::holds_alternative<PageMoveRecord>(change.record);
@@ -103,12 +110,7 @@ Task<Status> CommitPipeline::submit_change(Change change, SubmitOptions options)
                    : waiting_changes_.push_change(std::move(change));
   }
   commit_timer_.post();
-  co_await completion->finished.wait();
-  if (completion->is_awaiting_tail) {
-    if (options.handle_durable) options.handle_durable();
-    co_await completion->finished.wait();
-  }
-  co_return std::move(completion->status);
+  return completion;
 }
 
 void CommitPipeline::expedite_changes() {
@@ -140,9 +142,10 @@ void CommitPipeline::advance_commits() {
   finish_confirmed_changes();
   if (!failure_.ok()) return fail_changes();
   reclaimer_.free_reusable_blocks();
+  waiting_changes_.prepare_changes();
   while (can_start_commit()) {
     Commit& commit = commits_.emplace_back();
-    commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks));
+    commit.changes.reserve(std::min(waiting_changes_.size(), kMaxCommitBlocks) + kTypicalAddedChanges);
     while (!maintenance_changes_.empty() && admit_maintenance(commit)) {
     }
     while (admit_change(commit)) {
@@ -264,7 +267,8 @@ bool CommitPipeline::admit_change(Commit& commit) {
   }
 
   if (!write_back_.prepare_log_blocks(block_count)) return false;
-  add_change(commit, waiting_changes_.take_first(), *growth);
+  waiting_changes_.move_first(commit.changes);
+  register_last_change(commit, *growth);
   return commit.changes.size() < kMaxCommitChanges && count_extents_in_flight() < kMaxExtentsInFlight;
 }
 
@@ -329,7 +333,13 @@ Result<StoredExtentList> CommitPipeline::list_flushed_extents(const FlushRecord&
   return resolver_.list_extents(range).value();
 }
 
-void CommitPipeline::add_change(Commit& commit, Change change, const Growth& growth) {
+void CommitPipeline::add_change(Commit& commit, Change&& change, const Growth& growth) {
+  commit.changes.push_back(std::move(change));
+  register_last_change(commit, growth);
+}
+
+void CommitPipeline::register_last_change(Commit& commit, const Growth& growth) {
+  Change& change = commit.changes.back();
   if (const StoredExtentList* previous = find_previous_extents(change.record)) commit.extent_count += previous->size();
   if (const auto* reclaim = std::get_if<ReclaimRecord>(&change.record)) {
     commit.extent_count += reclaim->data_runs.size() / kBulkExtentDivisor;
@@ -339,7 +349,6 @@ void CommitPipeline::add_change(Commit& commit, Change change, const Growth& gro
   commit.growth += growth;
   journal_.reserve_bytes(get_max_encoded_bytes(change.record));
   resolver_.add_pending(change.record);
-  commit.changes.push_back(std::move(change));
 }
 
 void CommitPipeline::add_relocations(Commit& commit) {
@@ -483,9 +492,7 @@ void CommitPipeline::finish_confirmed_changes() {
     const bool is_next = waiting_grant_ids.empty() || (change.grant_id && !waiting_grant_ids.contains(std::nullopt) &&
                                                        !waiting_grant_ids.contains(change.grant_id));
     if (is_next && is_confirmed(change)) {
-      change.completion->is_awaiting_tail = false;
-      change.completion->status = failure_;
-      change.completion->finished.notify_all();
+      change.completion->finish(failure_);
     } else {
       waiting_grant_ids.insert(change.grant_id);
       applied_changes_.push_back(std::move(change));

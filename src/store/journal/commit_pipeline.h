@@ -29,15 +29,11 @@ class CommitPipeline {
   CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry, const Superblock& superblock,
                  StoreState& state, StoreOptions options);
 
-  // See BlockWrite.
-  struct SubmitOptions {
-    // Return only once no damage to one block can make a recovery drop the change as torn.
-    bool needs_confirmation;
-    std::function<void()> handle_durable;
-  };
-
-  // The runs of a WriteRecord are still empty. Cancellation does not withdraw the change.
-  Task<Status> submit_change(Change change, SubmitOptions options = {});
+  // The runs of a WriteRecord are still empty. With `needs_confirmation`, the change finishes only once no damage to one
+  // block can make a recovery drop it as torn.
+  CompletionPtr start_change(Change&& change, bool needs_confirmation);
+  // The same for a change without data, and waits for the result. Cancellation does not withdraw the change.
+  Task<Status> submit_change(JournalRecord record, bool needs_confirmation = false);
   // Completes the deferrable changes without further delay.
   void expedite_changes();
   // Adds `record` to a later commit, at the latest to the next confirmation.
@@ -61,7 +57,7 @@ class CommitPipeline {
   };
   struct AppliedChange {
     uint64_t commit_number;  // A later tail must confirm this commit.
-    std::shared_ptr<Change::Completion> completion;
+    CompletionPtr completion;
     std::optional<GrantId> grant_id;  // Of the changed object.
   };
 
@@ -90,7 +86,8 @@ class CommitPipeline {
   [[nodiscard]] Result<StoredExtentList> list_flushed_extents(const FlushRecord& flush) const;
   // Starts a checkpoint if it returns false.
   bool has_journal_space(uint64_t record_bytes);
-  void add_change(Commit& commit, Change change, const Growth& growth);
+  void add_change(Commit& commit, Change&& change, const Growth& growth);
+  void register_last_change(Commit& commit, const Growth& growth);
   void add_relocations(Commit& commit);
   void add_releases(Commit& commit);
   [[nodiscard]] bool may_omit_tail(const Commit& commit) const;
@@ -126,7 +123,7 @@ class CommitPipeline {
   std::vector<ReleaseRecord> deferred_releases_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
-  std::deque<AppliedChange> applied_changes_;  // They finish in order, unless they are of different grants.
+  std::deque<AppliedChange, CacheAllocator<AppliedChange>> applied_changes_;  // They finish in order, unless they are of different grants.
   uint64_t awaited_number_ = 0;                // Their highest commit_number.
   uint64_t last_tearable_number_ = 0;          // The latest completed commit with CommitLayout::needs_confirmation.
   // The latest commits that a started and a completed tail confirm.

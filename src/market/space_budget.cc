@@ -11,6 +11,9 @@ namespace {
 using store::GrantUsage;
 using store::WritePriority;
 
+// A write raises the need for shared space by at most this multiple of its size: its blocks, and their rewrites.
+constexpr uint64_t kMaxGrowthFactor = static_cast<uint64_t>(WritePriority::kPipelined);
+
 // Returns twice the largest stripe of a grant. Beyond its allowance, a grant may retain that much for its oldest write
 // and the rewrite of it. Otherwise servers could admit the oldest writes of different shards, and none would reach a
 // quorum. No space is set aside for it, because the allowance of a grant of 800 MiB already holds as much.
@@ -42,51 +45,67 @@ void SpaceBudget::set_grant(GrantId grant_id, uint64_t capacity_bytes) {
   std::shared_ptr<Grant>& grant = grants_[grant_id];
   if (!grant) grant = std::make_shared<Grant>();
   grant->own_bytes = static_cast<uint64_t>((1 + kUndoAllowance) * static_cast<double>(capacity_bytes));
+  spare_bytes_ = 0;
+}
+
+void SpaceBudget::consume_spare_bytes(uint64_t write_bytes) {
+  spare_bytes_ = subtract_saturating(spare_bytes_, kMaxGrowthFactor * write_bytes);
+}
+
+bool SpaceBudget::try_reserve_growth(const std::shared_ptr<Grant>& grant, const GrantUsage& growth,
+                                     Reservation& reservation, absl::FunctionRef<bool()> fits) {
+  add_usage(grant->reserved, growth);
+  if (!fits()) {
+    add_usage(grant->reserved, growth, -1);
+    return false;
+  }
+  reservation.grant_ = grant;
+  reservation.usage_ = growth;
+  consume_spare_bytes(std::max(growth.data_bytes + growth.retained_bytes, growth.uncommitted_bytes));
+  return true;
+}
+
+bool SpaceBudget::fits_grant(const store::BlockWrite& write, const Grant& grant) const {
+  return compute_excess_bytes(get_usage(write.object_id.grant_id, grant), grant.own_bytes, write.priority) == 0;
+}
+
+bool SpaceBudget::try_reserve_space(const store::BlockWrite& write, Reservation& reservation) {
+  const auto entry = grants_.find(write.object_id.grant_id);
+  // A write of zeros only moves blocks from the data to the undo log.
+  if (write.data.empty() || entry == grants_.end()) {
+    consume_spare_bytes(std::min(write.blocks.size(), store::kMaxTransferBlocks) * kBlockBytes);
+    return true;
+  }
+  const std::shared_ptr<Grant>& grant = entry->second;
+  const uint64_t byte_count = write.data.size();
+  return grant->own_bytes > 0 &&
+         try_reserve_growth(grant, {byte_count, 0, write.is_reversible ? byte_count : 0}, reservation,
+                            [&] { return spare_bytes_ >= kMaxGrowthFactor * byte_count || fits_grant(write, *grant); });
 }
 
 Task<Status> SpaceBudget::reserve_space(const store::BlockWrite& write, Reservation& reservation, StandbyUse use) {
+  if (try_reserve_space(write, reservation)) co_return absl::OkStatus();
   const GrantId grant_id = write.object_id.grant_id;
-  const auto entry = grants_.find(grant_id);
-  // A write of zeros only moves blocks from the data to the undo log.
-  if (write.data.empty() || entry == grants_.end()) co_return absl::OkStatus();
-  const std::shared_ptr<Grant> grant = entry->second;
-  const auto try_reserve = [&](const GrantUsage& growth, auto fits) {
-    add_usage(grant->reserved, growth);
-    if (!fits()) {
-      add_usage(grant->reserved, growth, -1);
-      return false;
-    }
-    reservation.grant_ = grant;
-    reservation.usage_ = growth;
-    return true;
-  };
+  const std::shared_ptr<Grant> grant = grants_.at(grant_id);
   const bool is_standby = grant->own_bytes == 0;
-  const auto fits_grant = [&] {
-    return compute_excess_bytes(get_usage(grant_id, *grant), grant->own_bytes, write.priority) == 0;
-  };
-  const uint64_t byte_count = write.data.size();
-  if (!is_standby && try_reserve({byte_count, 0, write.is_reversible ? byte_count : 0}, fits_grant)) {
-    co_return absl::OkStatus();
-  }
-
   const GrantUsage growth = co_await compute_growth(write);
   const auto fits_server = [&] {
     if (is_standby && growth.data_bytes > 0) {
       const StandbySpace space = get_standby_space();
       if (space.standby_bytes > space.limit_bytes / 8 * static_cast<uint64_t>(use)) return false;
     }
-    return growth == GrantUsage{} || fits_grant() || fits_shared_space(write.priority);
+    return growth == GrantUsage{} || fits_grant(write, *grant) || fits_shared_space(write.priority);
   };
-  if (try_reserve(growth, fits_server)) co_return absl::OkStatus();
+  if (try_reserve_growth(grant, growth, reservation, fits_server)) co_return absl::OkStatus();
   if (store_.release_versions(write.object_id, store::get_committed_versions(write.watermark))) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await metadata_.commit_metadata({}));
-    if (try_reserve(growth, fits_server)) co_return absl::OkStatus();
+    if (try_reserve_growth(grant, growth, reservation, fits_server)) co_return absl::OkStatus();
   }
   if (!is_standby) FEDPOOL_COVER("market.undo_space_refused");
   const GrantUsage usage = get_usage(grant_id, *grant);
   co_return absl::ResourceExhaustedError(
       fmt::format("grant_id={:016x} has no space for write_bytes={}: data_bytes={} retained_bytes={} own_bytes={}",
-                  to_number(grant_id), byte_count, usage.data_bytes, usage.retained_bytes, grant->own_bytes));
+                  to_number(grant_id), write.data.size(), usage.data_bytes, usage.retained_bytes, grant->own_bytes));
 }
 
 StandbySpace SpaceBudget::get_standby_space() const {
@@ -116,11 +135,13 @@ SpaceBudget::Totals SpaceBudget::compute_totals(WritePriority priority) const {
   return totals;
 }
 
-bool SpaceBudget::fits_shared_space(WritePriority priority) const {
+bool SpaceBudget::fits_shared_space(WritePriority priority) {
   const Totals totals = compute_totals(priority);
   const uint64_t free_bytes = FEDPOOL_TEST_SWITCH("sold_out_undo_space")
                                   ? 0
                                   : subtract_saturating(totals.ungranted_bytes, totals.standby_bytes);
+  // The other half is for the links and writes of zeros in flight, which have no reservation.
+  if (priority == WritePriority::kPipelined) spare_bytes_ = subtract_saturating(free_bytes, totals.shared_undo_bytes) / 2;
   return totals.shared_undo_bytes <= free_bytes + store::kUndoSpareBlocks * kBlockBytes;
 }
 

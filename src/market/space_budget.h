@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <memory>
 
@@ -60,6 +62,8 @@ class SpaceBudget {
   // Call once the grant's blocks are deleted.
   void remove_grant(GrantId grant_id) { grants_.erase(grant_id); }
 
+  // Fills the empty `reservation` and returns true if `write` fits even as new data, which takes no index lookup.
+  bool try_reserve_space(const store::BlockWrite& write, Reservation& reservation);
   // Fills the empty `reservation`, or fails with kResourceExhausted. Before it fails, it frees what write.watermark
   // releases. Suspends only if the write exceeds its grant's own space. `use` matters only for a standby.
   Task<Status> reserve_space(const store::BlockWrite& write, Reservation& reservation,
@@ -81,13 +85,20 @@ class SpaceBudget {
   [[nodiscard]] store::GrantUsage get_usage(GrantId grant_id, const Grant& grant) const;
   [[nodiscard]] Totals compute_totals(store::WritePriority priority) const;
   // Whether the undo space that all grants need beyond their own is available.
-  [[nodiscard]] bool fits_shared_space(store::WritePriority priority) const;
+  [[nodiscard]] bool fits_shared_space(store::WritePriority priority);
+  [[nodiscard]] bool fits_grant(const store::BlockWrite& write, const Grant& grant) const;
+  // Fills `reservation` with `growth` if `fits` is true once the grant's usage includes that.
+  bool try_reserve_growth(const std::shared_ptr<Grant>& grant, const store::GrantUsage& growth,
+                          Reservation& reservation, absl::FunctionRef<bool()> fits);
+  void consume_spare_bytes(uint64_t write_bytes);
   // Returns what `write` adds to its grant's usage at most, given the stored extents.
   Task<store::GrantUsage> compute_growth(const store::BlockWrite& write);
 
   store::BlockStore& store_;
   store::MetadataStore& metadata_;
   std::map<GrantId, std::shared_ptr<Grant>> grants_;
+  // A lower bound of the shared space that is free at any priority. It spares most writes the sum over all grants.
+  uint64_t spare_bytes_ = 0;
 };
 
 }  // namespace fedpool::market

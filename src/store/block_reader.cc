@@ -98,8 +98,11 @@ Status validate_range(BlockRange blocks, uint64_t max_blocks) {
 Task<Result<BlockData>> BlockReader::read_blocks(ObjectId object_id, BlockRange blocks, ChecksumType checksum_type,
                                                  WriteFilter filter) {
   FEDPOOL_CO_RETURN_IF_ERROR(validate_range(blocks, kMaxTransferBlocks));
-  Task<Status> load = filter ? loader_.load_prior_range({object_id, blocks}) : loader_.load_range({object_id, blocks});
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await load);
+  if (filter) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_prior_range({object_id, blocks}));
+  } else if (!index_.is_loaded({object_id, blocks})) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_range({object_id, blocks}));
+  }
   BlockData result;
   const ReadPlan plan = plan_read(index_, cache_, object_id, blocks, filter, result);
 

@@ -20,6 +20,9 @@ constexpr Duration kMinSleepTime = 20us;
 // longest, and the input that arrives meanwhile adds its frames to the messages of the others.
 constexpr size_t kMinSendCount = 2;
 constexpr size_t kSendCountDivisor = 3;
+// Once the input of an iteration has taken this long, its work is finished before further input is handled. Otherwise
+// the requests and their data would leave the processor's cache between their stages.
+constexpr Duration kMaxDispatchTime = 100us;
 
 }  // namespace
 
@@ -44,13 +47,16 @@ void EventLoop::run(Task<> task) {
   discard_cached_time();
   TaskScope scope;
   scope.spawn(std::move(task));
-  finish_iteration(TimePoint::min());
+  TimePoint timer_cutoff = TimePoint::min();
+  finish_iteration(timer_cutoff);
   while (!scope.is_empty()) {
     // A timeout fires only after the input that preceded it, even if the process was stopped meanwhile.
-    const TimePoint timer_cutoff = wait_for_events();
+    const TimePoint previous_cutoff = std::exchange(timer_cutoff, wait_for_events());
     const TimePoint start_time = read_clock();
     if (!ready_events_.empty()) polling_policy_.record_input(start_time);
-    dispatch_events();
+    for (TimePoint time = start_time; !dispatch_events(time + kMaxDispatchTime); time = read_clock()) {
+      finish_iteration(previous_cutoff);
+    }
     finish_iteration(timer_cutoff);
     step_meter_.record_step(start_time, read_clock());
   }
@@ -86,13 +92,15 @@ TimePoint EventLoop::wait_for_events() {
   return event_count == 0 ? deadline : now;
 }
 
-void EventLoop::dispatch_events() {
-  while (!ready_events_.empty()) {
+bool EventLoop::dispatch_events(TimePoint deadline) {
+  for (bool is_first = true; !ready_events_.empty(); is_first = false) {
+    discard_cached_time();
+    if (!is_first && get_time() > deadline) return false;
     const epoll_event event = ready_events_.front();
     ready_events_ = ready_events_.subspan(1);
-    discard_cached_time();
     if (auto* watch = static_cast<DescriptorWatch*>(event.data.ptr)) watch->callback_(event.events);
   }
+  return true;
 }
 
 void EventLoop::finish_iteration(TimePoint timer_cutoff) {

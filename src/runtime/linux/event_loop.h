@@ -98,7 +98,8 @@ class EventLoop : public LinuxRuntime {
   }
   // Returns a time up to which all input has been collected.
   TimePoint wait_for_events();
-  void dispatch_events();
+  // Returns false if events remain at `deadline`.
+  bool dispatch_events(TimePoint deadline);
   void finish_iteration(TimePoint timer_cutoff);
   void run_flushes(BatchedFlush::Phase phase, size_t max_count = SIZE_MAX);
 

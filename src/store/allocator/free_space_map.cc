@@ -18,9 +18,11 @@ uint64_t select_holes(uint64_t free_bits) { return free_bits & ~select_cells(fre
 
 // Returns `words` as one number, shifted toward bit 0.
 template <size_t kWordCount>
-std::array<uint64_t, kWordCount> shift_right(const std::array<uint64_t, kWordCount>& words, size_t bit_count) {
+[[gnu::always_inline]] std::array<uint64_t, kWordCount> shift_right(const std::array<uint64_t, kWordCount>& words, size_t bit_count) {
   std::array<uint64_t, kWordCount> result{};
-  for (size_t index = 0, source = bit_count / 64; source < kWordCount; ++index, ++source) {
+  for (size_t index = 0; index < kWordCount; ++index) {
+    const size_t source = index + bit_count / 64;
+    if (source >= kWordCount) continue;
     result[index] = words[source] >> bit_count % 64;
     if (source + 1 < kWordCount && bit_count % 64 != 0) result[index] |= words[source + 1] << (64 - bit_count % 64);
   }
@@ -35,6 +37,7 @@ uint32_t FreeSpaceMap::Bits::compute_class_mask() const {
   uint32_t mask = 0;
   // The offsets at which kClassLengths[class_index] free blocks start.
   std::array<uint64_t, kGroupBlocks / 64> starts = free_bits;
+#pragma unroll  // Makes the shifts constant.
   for (size_t class_index = 0; class_index + 1 < kClassLengths.size(); ++class_index) {
     const auto shifted = shift_right(starts, kClassLengths[class_index + 1] - kClassLengths[class_index]);
     uint64_t ended_runs = 0;

@@ -59,18 +59,19 @@ BlockIndex::BlockIndex(uint64_t address_count, uint64_t memory_limit_bytes)
 }
 
 const BlockIndex::Object& BlockIndex::get_object(ObjectId object_id) const {
-  const auto position = objects_.find(object_id);
-  return position == objects_.end() ? empty_object_ : *position->second;
+  const auto position = objects_by_id_.find(object_id);
+  return position == objects_by_id_.end() ? empty_object_ : *position->second;
 }
 
 BlockIndex::Object& BlockIndex::edit_object(ObjectId object_id) {
   if (snapshot_ != nullptr) snapshot_->preserve_object(object_id);
   std::shared_ptr<Object>& object = objects_[object_id];
+  if (object.use_count() == 1) return *object;
   if (!object) {
     object = std::make_shared<Object>();
     append_leaf(object->leaves, add_leaf(object_id, 0, {}));
   }
-  return copy_if_shared(object);
+  return *(objects_by_id_[object_id] = &copy_if_shared(object));
 }
 
 size_t BlockIndex::get_rank(const Leaf& leaf) {
@@ -277,6 +278,7 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
   if (record.deletes_object) {
     release_versions(record.object_id, object, {}, freed_runs);
     add_blocks(record.object_id, -static_cast<int64_t>(old_block_count));
+    objects_by_id_.erase(record.object_id);
     add_garbage(std::move(objects_.extract(record.object_id).mapped()));
     return true;
   }
@@ -390,6 +392,7 @@ bool BlockIndex::load_record(LeafRecord& record) {
     std::shared_ptr<Object>& object = is_garbage ? garbage_.emplace_back() : objects_[object_id];
     object = std::make_shared<Object>(Object{.watermark = watermark, .end_block = end_block});
     loading_object_ = object.get();
+    if (!is_garbage) objects_by_id_[object_id] = loading_object_;
   }
   Leaf leaf{.summary = record.summary, .recent = std::move(record.recent)};
   if (record.page) {
@@ -470,9 +473,17 @@ void BlockIndex::pin_prior_pages(ObjectRange range, PinnedPages& pages) const {
 }
 
 void BlockIndex::visit_extents(ObjectRange range, ExtentVisitor visitor) const {
+  FEDPOOL_CHECK(try_visit_extents(range, visitor), "an index page of begin={} end={} is not loaded", range.blocks.begin,
+                range.blocks.end);
+}
+
+bool BlockIndex::try_visit_extents(ObjectRange range, ExtentVisitor visitor) const {
+  bool is_loaded = true;
   get_object(range.object_id).leaves.visit_leaves(range.blocks, [&](LeafView view) {
-    return view.leaf->visit_extents(view.blocks.intersect(range.blocks), Version{}, visitor);
+    is_loaded = !view.leaf->lacks_page();
+    return is_loaded && view.leaf->visit_extents(view.blocks.intersect(range.blocks), Version{}, visitor);
   });
+  return is_loaded;
 }
 
 StoredExtentList BlockIndex::list_extents(ObjectRange range) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
@@ -90,7 +91,9 @@ class BlockIndex {
   void pin_prior_pages(ObjectRange range, PinnedPages& pages) const;
   // Visits the extents in order, clipped to `range`, which must be loaded.
   void visit_extents(ObjectRange range, ExtentVisitor visitor) const;
-  // The same as a list. Its checksums are valid until the index changes.
+  // As visit_extents(), but returns false at the first leaf whose page is not loaded.
+  [[nodiscard]] bool try_visit_extents(ObjectRange range, ExtentVisitor visitor) const;
+  // As visit_extents(), but as a list. Its checksums are valid until the index changes.
   [[nodiscard]] StoredExtentList list_extents(ObjectRange range) const;
   // The same without some reversible writes. Requires PageLoader::load_prior_range().
   [[nodiscard]] StoredExtentList list_prior_extents(ObjectRange range, const WriteFilter& filter) const;
@@ -159,6 +162,8 @@ class BlockIndex {
   // Entries of removed leaves stay until a search meets them.
   mutable std::array<IntrusiveList<FlushCandidate>, kRankCount> candidates_by_rank_;
   ObjectMap objects_;
+  // The same objects, for faster lookups. Like usage_by_grant_, it is never iterated: its order differs between runs.
+  absl::flat_hash_map<ObjectId, Object*> objects_by_id_;
   std::deque<std::shared_ptr<Object>> garbage_;
   Object empty_object_;
   mutable ObjectSnapshot* snapshot_ = nullptr;
@@ -174,7 +179,7 @@ class BlockIndex {
   uint64_t data_block_count_ = 0;
   uint64_t retained_block_count_ = 0;
   uint64_t uncommitted_block_count_ = 0;
-  absl::btree_map<GrantId, GrantUsage> usage_by_grant_;  // Without zeros.
+  absl::flat_hash_map<GrantId, GrantUsage> usage_by_grant_;  // Without zeros.
   uint64_t garbage_block_count_ = 0;
 };
 

@@ -18,18 +18,23 @@ uint64_t count_examined_bytes(const Leaf& leaf, Version after) {
 
 Task<Result<ExtentList>> IndexReader::read_extents(ObjectId object_id, BlockRange blocks, VersionRange versions,
                                                    size_t max_count) {
-  const bool is_atomic = blocks.size() <= kMaxTransferBlocks;
-  if (is_atomic) FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_range({object_id, blocks}));
   ExtentList extents;
   const auto add_extent = [&](const StoredExtent& extent) {
-    return extent.version > versions.through || append_extent(extent, max_count, extents);
+    return !versions.contains(extent.version) || append_extent(extent, max_count, extents);
   };
+  if (blocks.size() <= kMaxTransferBlocks) {
+    while (!index_.try_visit_extents({object_id, blocks}, add_extent)) {
+      extents.clear();
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await loader_.load_range({object_id, blocks}));
+    }
+    co_return extents;
+  }
   for (uint64_t step_bytes = 0;;) {
     PinnedPages missing_pages;
     bool is_finished = true;
     index_.get_object(object_id).leaves.visit_leaves_above(blocks, versions.after, [&](LeafView view) {
       if (view.leaf->lacks_page(versions.after)) missing_pages.add_page(view.leaf->page);
-      is_finished = missing_pages.empty() && (is_atomic || step_bytes < kMaxStepBytes);
+      is_finished = missing_pages.empty() && step_bytes < kMaxStepBytes;
       if (!is_finished) return false;
       step_bytes += count_examined_bytes(*view.leaf, versions.after);
       const BlockRange part = view.blocks.intersect(blocks);

@@ -95,10 +95,6 @@ bool LeafDirectory::visit_branches(BlockRange blocks, absl::FunctionRef<bool(siz
   return true;
 }
 
-bool LeafDirectory::visit_leaves(BlockRange blocks, LeafVisitor visitor) const {
-  return visit_branches(blocks, [](size_t /*branch_index*/) { return true; }, visitor);
-}
-
 bool LeafDirectory::visit_leaves_above(BlockRange blocks, Version after, LeafVisitor visitor) const {
   if (summary_.version_bound <= after) return true;
   return visit_branches(

@@ -35,7 +35,15 @@ class LeafDirectory {
   // Whether `blocks` consists of whole leaves.
   [[nodiscard]] bool is_aligned(BlockRange blocks) const;
   // Visits in order the leaves that overlap `blocks`. Returns false if `visitor` did.
-  bool visit_leaves(BlockRange blocks, LeafVisitor visitor) const;
+  template <typename Visitor>
+  bool visit_leaves(BlockRange blocks, Visitor visitor) const {
+    for (blocks = blocks.intersect(kAllBlocks); !blocks.empty();) {
+      const LeafView view = find_leaf(blocks.begin);
+      if (!visitor(view)) return false;
+      blocks.begin = view.blocks.end;
+    }
+    return true;
+  }
   // The same, but only those that may have a version above `after`.
   bool visit_leaves_above(BlockRange blocks, Version after, LeafVisitor visitor) const;
   // The leaves that `blocks` covers in part must have their pages.

@@ -42,6 +42,35 @@ StoredExtentList* find_previous_extents(JournalRecord& record) {
   return discard != nullptr ? &discard->previous : nullptr;
 }
 
+std::optional<BlockRange> RecordResolver::RangeFilter::find_counters(ObjectRange range) {
+  constexpr uint64_t kBlocksPerCounter = 8;
+  constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
+  if (range.blocks.empty()) return BlockRange();
+  if (range.blocks.size() > kMaxTransferBlocks) return std::nullopt;
+  const uint64_t offset =
+      (to_number(range.object_id.grant_id) + to_number(range.object_id.volume_id)) * kHashMultiplier >> 32;
+  return BlockRange{offset + range.blocks.begin / kBlocksPerCounter,
+                    offset + divide_rounding_up(range.blocks.end, kBlocksPerCounter)};
+}
+
+void RecordResolver::RangeFilter::add_range(ObjectRange range, int count) {
+  const std::optional<BlockRange> indices = find_counters(range);
+  if (!indices) {
+    long_range_count_ += count;
+    return;
+  }
+  for (uint64_t index = indices->begin; index < indices->end; ++index) counters_[index % kCounterCount] += count;
+}
+
+bool RecordResolver::RangeFilter::may_overlap(ObjectRange range) const {
+  const std::optional<BlockRange> indices = find_counters(range);
+  if (!indices || long_range_count_ > 0) return true;
+  for (uint64_t index = indices->begin; index < indices->end; ++index) {
+    if (counters_[index % kCounterCount] != 0) return true;
+  }
+  return false;
+}
+
 void RecordResolver::add_pending(const JournalRecord& record) {
   PendingRecord& pending = pending_.emplace_back(get_record_range(record), std::holds_alternative<FlushRecord>(record));
   const auto add_versions = [&]<typename Record>(const Record& alternative) {
@@ -54,6 +83,14 @@ void RecordResolver::add_pending(const JournalRecord& record) {
     }
   };
   std::visit(add_versions, record);
+  if (!pending.is_flush) filter_.add_range(pending.range, 1);
+}
+
+void RecordResolver::remove_pending(size_t record_count) {
+  for (const PendingRecord& pending : std::span(pending_).first(record_count)) {
+    if (!pending.is_flush) filter_.add_range(pending.range, -1);
+  }
+  pending_.erase(pending_.begin(), pending_.begin() + record_count);
 }
 
 void RecordResolver::attach_changes(std::span<const Change> changes) {
@@ -63,7 +100,7 @@ void RecordResolver::attach_changes(std::span<const Change> changes) {
 }
 
 bool RecordResolver::has_pending_extent_change(ObjectRange range) const {
-  return std::ranges::any_of(
+  return filter_.may_overlap(range) && std::ranges::any_of(
       pending_, [&](const PendingRecord& pending) { return pending.range.overlaps(range) && !pending.is_flush; });
 }
 
@@ -92,6 +129,7 @@ bool RecordResolver::may_free_source(ObjectId object_id, VersionedRange source) 
 
 std::optional<StoredExtentList> RecordResolver::list_extents(ObjectRange range) const {
   StoredExtentList extents = index_.list_extents(range);
+  if (!filter_.may_overlap(range)) return extents;
   for (const PendingRecord& pending : pending_) {
     if (!pending.range.overlaps(range) || pending.is_flush) continue;
     if (pending.record == nullptr) return std::nullopt;

@@ -24,7 +24,7 @@ class RecordResolver {
   // Completes the latest pending records, which are those of `changes`. They must stay until remove_pending().
   void attach_changes(std::span<const Change> changes);
   // Removes the oldest records.
-  void remove_pending(size_t record_count) { pending_.erase(pending_.begin(), pending_.begin() + record_count); }
+  void remove_pending(size_t record_count);
 
   [[nodiscard]] bool has_pending_extent_change(ObjectRange range) const;
   // Whether a pending record moves the leaf boundaries in `range`, other than by adding some.
@@ -46,11 +46,29 @@ class RecordResolver {
     const JournalRecord* record = nullptr;
   };
 
+  // A counting Bloom filter of the blocks whose extents the pending records change. It spares most writes a scan.
+  class RangeFilter {
+   public:
+    // `count` is 1 or -1.
+    void add_range(ObjectRange range, int count);
+    [[nodiscard]] bool may_overlap(ObjectRange range) const;
+
+   private:
+    static constexpr size_t kCounterCount = 2048;
+
+    // Returns the indices of the counters, which wrap around, or nullopt if `range` is too long.
+    static std::optional<BlockRange> find_counters(ObjectRange range);
+
+    std::array<uint16_t, kCounterCount> counters_{};
+    size_t long_range_count_ = 0;
+  };
+
   template <typename Record>
   std::optional<ClearRecord> clear_leading_leaves(const Record& record, ClearRecord clear) const;
 
   const BlockIndex& index_;
   std::vector<PendingRecord> pending_;
+  RangeFilter filter_;
 };
 
 }  // namespace fedpool::store

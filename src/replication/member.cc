@@ -305,7 +305,7 @@ bool Member::has_extents(VolumeId volume_id) const {
   return summary.digest != 0 && summary.version_bound > get_handed_off_version();
 }
 
-Task<Status> Member::write_blocks(store::BlockWrite write, bool has_reservation) {
+Task<Status> Member::write_blocks(store::BlockWrite&& write, bool has_reservation) {
   RunningWrite running{.number = ++write_count_};
   running_writes_.push_back(running);
   const VolumeId volume_id = write.object_id.volume_id;

@@ -196,8 +196,8 @@ class Member {
                                         Version first_skipped = kMaxVersion);
 
   // Requires a permit. The caller must not be cancelled while the member exists; see write_detached().
-  // Reserves its space, unless the caller has.
-  Task<Status> write_blocks(store::BlockWrite write, bool has_reservation = false);
+  // Reserves its space, unless the caller has. `write` must outlive the task.
+  Task<Status> write_blocks(store::BlockWrite&& write, bool has_reservation = false);
   // Runs `writes` concurrently and to completion, even if the caller is cancelled.
   Task<Status> write_detached(std::vector<store::BlockWrite> writes);
   // Returns once the writes that have started are complete.

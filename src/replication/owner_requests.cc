@@ -188,32 +188,38 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
   }
   // The reservation covers all pieces, so that a refused write leaves nothing behind.
   market::SpaceBudget::Reservation reservation;
-  if (!(co_await member.get_context().space.reserve_space(write, reservation, get_standby_use(member, header))).ok()) {
+  market::SpaceBudget& space = member.get_context().space;
+  if (!space.try_reserve_space(write, reservation) &&
+      !(co_await space.reserve_space(write, reservation, get_standby_use(member, header))).ok()) {
     if (member.is_standby()) co_return ReplyStatus::kOverloaded;  // A hand-off frees space.
     co_return write.priority == store::WritePriority::kPipelined ? ReplyStatus::kTailTooLong : ReplyStatus::kNoSpace;
   }
   if (member.is_standby() && (header.flags & RequestHeader::kReplicaSkipped) != 0) member.mark_replica_skipped();
   bool may_be_stored = false;
-  // The epoch is checked again under the permit, so that a fence waits only for the device and not for the queue.
-  const auto write_piece = [&](BlockRange piece, shaper::Permit permit) -> Task<Status> {
+  const bool has_data = !write.data.empty();
+  ShapedStore& store = member.get_shaped_store();
+  const auto write_piece = [&](BlockRange piece) -> Task<Status> {
+    Result<shaper::Permit> permit = shaper::Permit();
+    // A deferrable write makes no request of the device.
+    if (!write.is_deferrable) {
+      permit = co_await store.acquire_permit(get_io_class(header), /*is_write=*/true,
+                                             has_data ? piece.size() * kBlockBytes : 0, header.volume_id);
+      if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
+    }
     permit_time = member.get_context().runtime.get_time();
+    // The epoch is checked again under the permit, so that a fence waits only for the device and not for the queue.
     if (check_epoch(member, header) != ReplyStatus::kOk) co_return absl::CancelledError();
-    store::BlockWrite slice = write.data.empty() ? write : slice_write(write, piece);
-    slice.handle_durable = [&] { permit.reset(); };
-    Status status = co_await member.write_blocks(std::move(slice), /*has_reservation=*/true);
+    std::optional<store::BlockWrite> slice;
+    store::BlockWrite& part = piece == header.blocks ? write : slice.emplace(slice_write(write, piece));
+    if (has_data) part.handle_durable = [&] { permit->reset(); };
+    Status status = co_await member.write_blocks(std::move(part), /*has_reservation=*/true);
     // A write on a failing device may be found complete after the restart.
     may_be_stored |= !absl::IsResourceExhausted(status) && !absl::IsNotFound(status);
     co_return status;
   };
-  ShapedStore& store = member.get_shaped_store();
   Task<Status> operation =
-      write.data.empty() ? write_piece(write.blocks, {})
-                         : store.run_pieces(get_io_class(header), header.volume_id, true, write.blocks, write_piece);
-  // A deferrable write makes no request of the device.
-  const Status status =
-      write.data.empty() && !write.is_deferrable
-          ? co_await store.run_with_permit(get_io_class(header), true, 0, std::move(operation), header.volume_id)
-          : co_await operation;
+      has_data ? store.run_pieces(get_io_class(header), header.blocks, write_piece) : write_piece(header.blocks);
+  const Status status = co_await operation;
   if (!status.ok() && may_be_stored) co_return ReplyStatus::kFailed;
   co_return absl::IsCancelled(status) ? check_epoch(member, header) : to_reply_status(status);
 }

@@ -51,30 +51,26 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
     if (auto cached = cache_.find_blocks(object_id, blocks, whole.extents)) co_return *std::move(cached);
   }
   whole.extents.clear();
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(
-      io_class, object_id.volume_id, false, blocks, [&](BlockRange piece, shaper::Permit /*permit*/) -> Task<Status> {
-        if (permit_time != nullptr) *permit_time = scheduler_.get_time();
-        Task<Result<store::BlockData>> read =
-            filter ? store_.read_prior_blocks(object_id, piece, filter) : store_.read_blocks(object_id, piece);
-        Result<store::BlockData> part = co_await read;
-        if (!part.ok()) co_return part.status();
-        FEDPOOL_CO_RETURN_IF_ERROR(check_for_lost_blocks(object_id, piece, *part));
-        if (piece == blocks) {
-          whole = *std::move(part);
-        } else {
-          insert_piece(whole, blocks, *part, piece);
-        }
-        co_return absl::OkStatus();
-      }));
+  const auto read_piece = [&](BlockRange piece) -> Task<Status> {
+    const Result<shaper::Permit> permit =
+        co_await acquire_permit(io_class, /*is_write=*/false, piece.size() * kBlockBytes, object_id.volume_id);
+    if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
+    if (permit_time != nullptr) *permit_time = scheduler_.get_time();
+    Task<Result<store::BlockData>> read =
+        filter ? store_.read_prior_blocks(object_id, piece, filter) : store_.read_blocks(object_id, piece);
+    Result<store::BlockData> part = co_await read;
+    if (!part.ok()) co_return part.status();
+    FEDPOOL_CO_RETURN_IF_ERROR(check_for_lost_blocks(object_id, piece, *part));
+    if (piece == blocks) {
+      whole = *std::move(part);
+    } else {
+      insert_piece(whole, blocks, *part, piece);
+    }
+    co_return absl::OkStatus();
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_pieces(io_class, blocks, read_piece));
   if (is_tenant_read && shaper_.is_device_busy()) cache_.record_read(object_id, blocks, whole);
   co_return whole;
-}
-
-Task<Status> ShapedStore::run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
-                                          Task<Status> operation, VolumeId volume_id) {
-  const Result<shaper::Permit> permit = co_await acquire_permit(io_class, is_write, byte_count, volume_id);
-  if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
-  co_return co_await operation;
 }
 
 store::BlockWrite slice_write(const store::BlockWrite& write, BlockRange blocks) {

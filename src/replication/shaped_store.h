@@ -29,28 +29,20 @@ class ShapedStore {
   Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeView view, BlockRange blocks,
                                              std::optional<TimePoint>* permit_time = nullptr);
 
-  // Awaits `operation(piece, permit)`, a Task<Status>, for each piece of `blocks`. Returns the first failure.
+  // Awaits `operation(piece)`, a Task<Status> that acquires its own permit, for each piece of `blocks`. Returns the first
+  // failure. `operation` must outlive the task.
   template <typename Operation>
-  Task<Status> run_pieces(shaper::IoClass io_class, VolumeId volume_id, bool is_write, BlockRange blocks,
-                          Operation operation) {
+  Task<Status> run_pieces(shaper::IoClass io_class, BlockRange blocks, const Operation& operation) {
     const uint64_t piece_blocks = get_max_piece_blocks(io_class);
+    if (blocks.size() <= piece_blocks) return operation(blocks);
     // Pieces that can hold whole cells of the store end at their boundaries.
-    const bool is_aligned = blocks.size() > piece_blocks && piece_blocks >= store::kCellBlocks;
-    const uint64_t origin = blocks.begin - (is_aligned ? blocks.begin % store::kCellBlocks : 0);
+    const uint64_t origin = blocks.begin - (piece_blocks >= store::kCellBlocks ? blocks.begin % store::kCellBlocks : 0);
     return run_until_failure(scheduler_, divide_rounding_up(blocks.end - origin, piece_blocks), kMaxConcurrentPieces,
-                             [=, this](size_t index) -> Task<Status> {
+                             [=, &operation](size_t index) {
                                const uint64_t begin = origin + index * piece_blocks;
-                               const BlockRange piece = blocks.intersect({begin, begin + piece_blocks});
-                               Result<shaper::Permit> permit =
-                                   co_await acquire_permit(io_class, is_write, piece.size() * kBlockBytes, volume_id);
-                               if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
-                               co_return co_await operation(piece, *std::move(permit));
+                               return operation(blocks.intersect({begin, begin + piece_blocks}));
                              });
   }
-
-  // Fails with kUnavailable, without starting `operation`, on a full queue.
-  Task<Status> run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count, Task<Status> operation,
-                               VolumeId volume_id = {});
 
   Task<Result<shaper::Permit>> acquire_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
                                               VolumeId volume_id = {}) {

@@ -66,7 +66,8 @@ void prefetch_block(const void* memory, size_t byte_count) {
   constexpr size_t kCacheLineBytes = 64;
   constexpr size_t kMaxPrefetchedBytes = kKiB;
   // A larger block is a buffer, whose data may begin after padding.
-  const size_t prefetched_bytes = byte_count < kBlockBytes ? std::min(byte_count, kMaxPrefetchedBytes) : kCacheLineBytes;
+  const size_t prefetched_bytes =
+      byte_count < kBlockBytes ? std::min(byte_count, kMaxPrefetchedBytes) : kCacheLineBytes;
   for (size_t offset = 0; offset < prefetched_bytes; offset += kCacheLineBytes)
     __builtin_prefetch(static_cast<const char*>(memory) + offset, /*is_write=*/1);
 }

@@ -141,7 +141,8 @@ bool SpaceBudget::fits_shared_space(WritePriority priority) {
                                   ? 0
                                   : subtract_saturating(totals.ungranted_bytes, totals.standby_bytes);
   // The other half is for the links and writes of zeros in flight, which have no reservation.
-  if (priority == WritePriority::kPipelined) spare_bytes_ = subtract_saturating(free_bytes, totals.shared_undo_bytes) / 2;
+  if (priority == WritePriority::kPipelined)
+    spare_bytes_ = subtract_saturating(free_bytes, totals.shared_undo_bytes) / 2;
   return totals.shared_undo_bytes <= free_bytes + store::kUndoSpareBlocks * kBlockBytes;
 }
 

@@ -73,6 +73,13 @@ Task<Result<store::BlockData>> ShapedStore::read_blocks(shaper::IoClass io_class
   co_return whole;
 }
 
+Task<Status> ShapedStore::run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
+                                          Task<Status> operation) {
+  const Result<shaper::Permit> permit = co_await acquire_permit(io_class, is_write, byte_count);
+  if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
+  co_return co_await operation;
+}
+
 store::BlockWrite slice_write(const store::BlockWrite& write, BlockRange blocks) {
   store::BlockWrite slice{write.object_id, blocks, write.version, {}, {}, write.watermark, write.is_repair};
   slice.is_reversible = write.is_reversible;

@@ -29,8 +29,8 @@ class ShapedStore {
   Task<Result<store::BlockData>> read_blocks(shaper::IoClass io_class, VolumeView view, BlockRange blocks,
                                              std::optional<TimePoint>* permit_time = nullptr);
 
-  // Awaits `operation(piece)`, a Task<Status> that acquires its own permit, for each piece of `blocks`. Returns the first
-  // failure. `operation` must outlive the task.
+  // Awaits `operation(piece)`, a Task<Status> that acquires its own permit, for each piece of `blocks`. Returns the
+  // first failure. `operation` must outlive the task.
   template <typename Operation>
   Task<Status> run_pieces(shaper::IoClass io_class, BlockRange blocks, const Operation& operation) {
     const uint64_t piece_blocks = get_max_piece_blocks(io_class);
@@ -43,6 +43,9 @@ class ShapedStore {
                                return operation(blocks.intersect({begin, begin + piece_blocks}));
                              });
   }
+
+  // Fails with kUnavailable, without starting `operation`, on a full queue.
+  Task<Status> run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count, Task<Status> operation);
 
   Task<Result<shaper::Permit>> acquire_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
                                               VolumeId volume_id = {}) {

@@ -209,7 +209,8 @@ class DeviceStore final : public Store {
     record.checksums = std::move(write.checksums);
     record.checksums.resize(change.data.size() / kBlockBytes);
     for (size_t index = 0; uint32_t& checksum : record.checksums) {
-      checksum = keyed_checksum_.compute_checksum(ByteSpan(change.data).subspan(to_byte_count(index++), kBlockBytes), checksum);
+      checksum = keyed_checksum_.compute_checksum(ByteSpan(change.data).subspan(to_byte_count(index++), kBlockBytes),
+                                                  checksum);
     }
     return pipeline_.start_change(std::move(change), write.is_only_copy);
   }

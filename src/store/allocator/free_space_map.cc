@@ -18,7 +18,8 @@ uint64_t select_holes(uint64_t free_bits) { return free_bits & ~select_cells(fre
 
 // Returns `words` as one number, shifted toward bit 0.
 template <size_t kWordCount>
-[[gnu::always_inline]] std::array<uint64_t, kWordCount> shift_right(const std::array<uint64_t, kWordCount>& words, size_t bit_count) {
+[[gnu::always_inline]] std::array<uint64_t, kWordCount> shift_right(const std::array<uint64_t, kWordCount>& words,
+                                                                    size_t bit_count) {
   std::array<uint64_t, kWordCount> result{};
   for (size_t index = 0; index < kWordCount; ++index) {
     const size_t source = index + bit_count / 64;

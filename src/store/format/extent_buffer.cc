@@ -51,7 +51,8 @@ ExtentBuffer::Entry ExtentBuffer::make_entry(const StoredExtent& extent, std::ve
               .address_high_bits = extent.address >> 32,
               .data_block_count = extent.get_run().block_count};
   const ByteSpan checksums = extent.get_checksum_bytes();
-  if (entry.data_block_count == 1) std::copy_n(checksums.begin(), kEncodedChecksumBytes, entry.checksum_or_offset.begin());
+  if (entry.data_block_count == 1)
+    std::copy_n(checksums.begin(), kEncodedChecksumBytes, entry.checksum_or_offset.begin());
   if (entry.data_block_count > 1) table.insert(table.end(), checksums.begin(), checksums.end());
   return entry;
 }
@@ -125,7 +126,8 @@ void ExtentBuffer::prefetch_entry(uint64_t block_index) const {
 }
 
 bool ExtentBuffer::visit_extents(BlockRange blocks, ExtentVisitor visitor) const {
-  for (size_t index = find_entry(blocks.begin); index < entries_.size() && entries_[index].begin < blocks.end; ++index) {
+  for (size_t index = find_entry(blocks.begin); index < entries_.size() && entries_[index].begin < blocks.end;
+       ++index) {
     if (!visitor(get_extent(index).clip_to(blocks))) return false;
   }
   return true;

@@ -35,7 +35,7 @@ using CompletionPtr = boost::intrusive_ptr<Completion>;
 struct Change {
   JournalRecord record;
   Buffer data;
-  CompletionPtr completion;             // Null in all parts of a split change but the last.
+  CompletionPtr completion;                           // Null in all parts of a split change but the last.
   PinnedPages pages;                                  // Those for which the change waits.
   uint64_t replaced_extent_count = 0;                 // By the earlier parts, at least one for each.
   absl::InlinedVector<LoggedBlock, 1> logged_blocks;  // Sorted.

@@ -44,7 +44,7 @@ class ChangeQueue {
   const RecordResolver& resolver_;
   PageLoader& loader_;
   std::deque<Change, CacheAllocator<Change>> changes_;
-  size_t unprepared_count_ = 0;  // They are the last changes.
+  size_t unprepared_count_ = 0;                // They are the last changes.
   std::optional<JournalRecord> clear_record_;  // Replaces the record of the first change.
 };
 

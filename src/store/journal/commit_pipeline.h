@@ -29,8 +29,8 @@ class CommitPipeline {
   CommitPipeline(Scheduler& scheduler, Device& device, const Geometry& geometry, const Superblock& superblock,
                  StoreState& state, StoreOptions options);
 
-  // The runs of a WriteRecord are still empty. With `needs_confirmation`, the change finishes only once no damage to one
-  // block can make a recovery drop it as torn.
+  // The runs of a WriteRecord are still empty. With `needs_confirmation`, the change finishes only once no damage to
+  // one block can make a recovery drop it as torn.
   CompletionPtr start_change(Change&& change, bool needs_confirmation);
   // The same for a change without data, and waits for the result. Cancellation does not withdraw the change.
   Task<Status> submit_change(JournalRecord record, bool needs_confirmation = false);
@@ -123,9 +123,10 @@ class CommitPipeline {
   std::vector<ReleaseRecord> deferred_releases_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
-  std::deque<AppliedChange, CacheAllocator<AppliedChange>> applied_changes_;  // They finish in order, unless they are of different grants.
-  uint64_t awaited_number_ = 0;                // Their highest commit_number.
-  uint64_t last_tearable_number_ = 0;          // The latest completed commit with CommitLayout::needs_confirmation.
+  std::deque<AppliedChange, CacheAllocator<AppliedChange>>
+      applied_changes_;                // They finish in order, unless they are of different grants.
+  uint64_t awaited_number_ = 0;        // Their highest commit_number.
+  uint64_t last_tearable_number_ = 0;  // The latest completed commit with CommitLayout::needs_confirmation.
   // The latest commits that a started and a completed tail confirm.
   uint64_t confirming_number_ = 0;
   uint64_t confirmed_number_ = 0;

@@ -100,8 +100,9 @@ void RecordResolver::attach_changes(std::span<const Change> changes) {
 }
 
 bool RecordResolver::has_pending_extent_change(ObjectRange range) const {
-  return filter_.may_overlap(range) && std::ranges::any_of(
-      pending_, [&](const PendingRecord& pending) { return pending.range.overlaps(range) && !pending.is_flush; });
+  return filter_.may_overlap(range) && std::ranges::any_of(pending_, [&](const PendingRecord& pending) {
+           return pending.range.overlaps(range) && !pending.is_flush;
+         });
 }
 
 bool RecordResolver::has_pending_leaf_change(ObjectRange range) const {

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <list>
+#include <thread>
 
 #include "runtime/condition.h"
 
@@ -37,6 +38,31 @@ TEST_F(EventLoopTest, HandlesInputBetweenSends) {
   watch.set_events(EPOLLIN);
   runtime->run(wait_for_sends());
   EXPECT_EQ(trace, "123 45 67 89 ");
+}
+
+// The timeout expires during the first event, but the second event has preceded it.
+TEST_F(EventLoopTest, FinishesTheWorkOfALongEventBeforeTheNextButNoTimeout) {
+  sends.clear();
+  Timer posted(loop, [&] { trace += "posted "; });
+  Timer timeout(loop, [&] {
+    trace += "timeout";
+    all_sent.notify_all();
+  });
+  const std::array descriptors{FileDescriptor(eventfd(1, 0)), FileDescriptor(eventfd(1, 0))};
+  std::list<DescriptorWatch> watches;
+  for (const FileDescriptor& descriptor : descriptors) {
+    const auto handle_input = [&, number = descriptor.get()](uint32_t) {
+      eventfd_t value = 0;
+      eventfd_read(number, &value);
+      trace += "input ";
+      posted.post();
+      timeout.start_after(1ms);
+      std::this_thread::sleep_for(2ms);
+    };
+    watches.emplace_back(loop, descriptor.get(), handle_input).set_events(EPOLLIN);
+  }
+  runtime->run(wait_for_sends());
+  EXPECT_EQ(trace, "input posted input posted timeout");
 }
 
 TEST_F(EventLoopTest, SendsEverythingBeforeItSleeps) {

@@ -162,7 +162,7 @@ As a control, the FUSE file acknowledged the last 100 ms of writes without stori
 |---|---|
 | A recorder did not end, three times. | The harness. The host of its gateway had lost power, and its TCP socket had no keepalive; the second time, during the handshake. The third time, the first probe probably met another power loss, and the next was due after 75 s. |
 | A sold-out disk of 148 MiB was rebuilt at 0.55 to 0.9 MiB/s, so `sold_out` timed out in 6 of 7 runs: with 0.4.1, with the old and the new store, and at a raised priority. `sold_out_small` passes. | Not confirmed; no run had idle processors, and the load exceeds the pool's IOPS. By reading: repair backs off while pings queue for more than 0.5 ms, also if the pool's target is 60 s. |
-| `recovery3` and `recovery6` rejected the plan of `cluster recover`. No write was lost. | If a majority of the copies is lost, the plan now warns of a loss "if it was moved, or its copies were lowered". The survivors [cannot know that](../docs/internals/recovery.md#the-lost-servers-may-have-moved-the-shard), so the check now rejects only the unconditional warning. |
+| `recovery3` and `recovery6` rejected the plan of `cluster recover`. No write was lost. | If a majority of the copies is lost, the plan now warns of a loss "if it was moved, or its copies were lowered". The survivors [cannot know that](../docs/internals/proofs.md#the-lost-servers-may-have-moved-the-shard), so the check now rejects only the unconditional warning. |
 
 ## Snapshots, log devices and exclusive volumes
 
@@ -179,10 +179,10 @@ as a history that is not linearizable, as a changed snapshot, and as an unreadab
 
 | Failure | Cause |
 |---|---|
-| Seeds 7106 and 7108 of `test_history_with_snapshots` (parts 3 and 1) do not recover within 120 s. **Open.** | The gateways lost one of three racks, and a pool with two copies moved off it as late. It then avoids that rack for 10 minutes, also for its standbys, so it warns that one more failure could block its reads. The fault lasted 98 s, because the probes read every snapshot. With one of two replicas cut off, the first read of a snapshot on a connection takes 2.2 s, and that of its volume 23 ms. |
+| Seeds 7106 and 7108 of `test_history_with_snapshots` (parts 3 and 1) do not recover within 120 s. [Fixed](bugs/placement/late-rack-gets-no-standby.md). | The gateways lost one of three racks, and a pool with two copies moved off it as late. It then avoids that rack for 10 minutes, also for its standbys, so it warns that one more failure could block its reads. The fault lasted 98 s, because the probes read every snapshot. With one of two replicas cut off, the first read of a snapshot on a connection takes 2.2 s, and that of its volume 23 ms. |
 | `remove_all_but_one_copy` on four racks waited for the removal of two disks that earlier faults had erased. | A [known limit](../docs/guarantees.md#known-limits). The recovery succeeded after `server remove` with their IDs. |
 | The same fault on six racks with five copies expected an unavailable pool after its recovery. | The check, which assumes that the survivors are a majority. Snapshots now meet recoveries in the schedules of `test_host_histories.py`, which require reads and a pool that is not healthy. |
-| Seed 7111 of `test_history` on seven racks reported an overcommit of the server that `lower_declared_iops` had restarted. | Probably the check, whose message has no values: the fault lowers the monitor's limit before the restart. In 2,305 polls during 24 such restarts, 43 still advertised the former IOPS, and none had granted more than it advertised. The check is unchanged. |
+| Seed 7111 of `test_history` on seven racks reported an overcommit of the server that `lower_declared_iops` had restarted. | Probably the check, whose message has no values: the fault lowers the monitor's limit before the restart. In 2,305 polls during 24 such restarts, 43 still advertised the former IOPS, and none had granted more than it advertised. The monitor now accepts the former IOPS until 2 s after the first listing with the new ones, the fault requires such a listing, and the message has the values. |
 | With no snapshot space left and two gateways that write, 14 of 18 writes that timed out returned `EIO`, not `ENOSPC`. **Open.** | They ended while their gateway renewed its fence. Most also overlapped a fault. |
 
 Twice in several hundred commands, `snapshot create` failed because gateways kept taking the volume from each other.

@@ -162,6 +162,19 @@ Task<> ShardSession::skip_pending_writes(Ownership& ownership, BlockContents& co
 }
 
 Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
+  return write.is_partial() ? write_partial_blocks(std::move(write), options, origin)
+                            : run_write(std::move(write), options, origin, nullptr);
+}
+
+Task<Status> ShardSession::write_partial_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
+  RangeLock::MergedWrites merged;
+  Status status = co_await run_write(std::move(write), options, origin, &merged);
+  merged.set_result(status);
+  co_return status;
+}
+
+Task<Status> ShardSession::run_write(ShardWrite write, RequestOptions options, const RequestOrigin& origin,
+                                     RangeLock::MergedWrites* merged) {
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
@@ -174,9 +187,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   bool was_proof_late = false;
   Duration confirmation_timeout = kConfirmationTimeout;
   while (true) {
-    if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte).is_granted()) {
+    if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, write.data, begin_byte, end_byte).is_granted()) {
       co_await wait_for_lock(*lock, options);
-      if (lock->is_overwritten()) co_return absl::OkStatus();
+      if (lock->is_completed()) co_return lock->get_result();
       if (!lock->is_granted())
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
@@ -223,7 +236,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
         running_write.reset();
         confirmation_timeout = was_proof_late ? kMaxConfirmationTimeout : kExtendedConfirmationTimeout;
         // A later write must not pass one that may be stored, which would then take effect twice.
-        if (!may_be_stored) lock.reset();
+        if (!may_be_stored && (merged == nullptr || merged->is_empty())) lock.reset();
         status = co_await wait_for_silent_origin(origin, fence_number, lock, options);
       }
       FEDPOOL_CO_RETURN_IF_ERROR(status);
@@ -251,6 +264,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       if (should_repeat_read(whole_blocks.status())) continue;
       if (!whole_blocks.ok()) co_return whole_blocks.status();
       sent.data = *std::move(whole_blocks);
+      if (!attempt) merged->take_successors(*lock);
+      merged->add_to_attempt(sent.data, sent.blocks.begin, admission->ownership);
     }
     FEDPOOL_CHECK(lock->is_granted() && (sent.data.empty() || sent.data.size() == sent.blocks.size() * kBlockBytes),
                   "the write of [{}, {}) with size={} lacks its lock or whole blocks", sent.blocks.begin,
@@ -345,7 +360,7 @@ Task<> ShardSession::wait_for_lock(RangeLock& lock, RequestOptions& options) {
     if (lock.get_progress_time() > progress_time) {
       options.deadline += lock.get_progress_time() - std::exchange(progress_time, lock.get_progress_time());
     }
-    if (lock.is_granted() || lock.is_overwritten() || has_write_timed_out(options.deadline)) co_return;
+    if (lock.is_granted() || lock.is_completed() || has_write_timed_out(options.deadline)) co_return;
   }
 }
 

@@ -209,7 +209,8 @@ TEST_F(RequestQueue, WritesOfOneBlockDoNotTimeOutWhileEarlierOnesComplete) {
   simulation.get_network().get_conditions().min_latency = simulation.get_network().get_conditions().max_latency = 10ms;
   const TimePoint start_time = simulation.get_time();
   EXPECT_OK(simulation.run_task(run_until_failure(gateway.process, kWriteCount, kWriteCount, [&](size_t index) {
-    return gateway.volume.write(index, Buffer::allocate_zeroed(1), gateway);
+    // Each overlaps the previous one, so that none is merged.
+    return gateway.volume.write(index, Buffer::allocate_zeroed(2), gateway);
   })));
   EXPECT_GT((simulation.get_time() - start_time) / 1s, 30);
 }
@@ -284,6 +285,16 @@ class SectorWrites : public RequestQueue {
   std::vector<Status> statuses;
 };
 
+TEST_F(SectorWrites, OfOneBlockShareOneVersion) {
+  Gateway& gateway = create_writer();
+  const Version version = get_stored_version();
+  start_sector_writes(gateway);
+  ASSERT_TRUE(wait_for_results());
+  EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
+  EXPECT_EQ(get_stored_version(), (Version{version.epoch, version.sequence + 1}));
+  expect_sectors(gateway);
+}
+
 TEST_F(SectorWrites, AreRepeatedTogetherInALaterEpoch) {
   Gateway& gateway = create_writer();
   servers[2].device.set_stalled(true);
@@ -297,6 +308,48 @@ TEST_F(SectorWrites, AreRepeatedTogetherInALaterEpoch) {
   EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
   EXPECT_GT(get_stored_version().epoch, epoch);
   expect_sectors(gateway);
+}
+
+TEST_F(SectorWrites, DoNotTakeEffectAgainAfterAnotherGatewaysWrite) {
+  Gateway& gateway = create_writer();
+  servers[2].device.set_stalled(true);
+  start_sector_writes(gateway);
+  simulation.advance_time(100ms);
+  gateway.process.pause();
+  servers[2].device.set_stalled(false);
+  Gateway& other = add_gateway();
+  ASSERT_OK(write_blocks(other, 1, 1));
+  ASSERT_OK(write_blocks(other, 0, 99));
+  simulation.get_network().reset_connections(gateway.process);
+  gateway.process.resume();
+  ASSERT_TRUE(wait_for_results());
+  EXPECT_THAT(statuses, testing::Each(statuses.front()));
+  const Result<Buffer> data = simulation.run_task(other.volume.read(0, kBlockBytes));
+  ASSERT_OK(data);
+  EXPECT_EQ(std::ranges::count(*data, 99), kBlockBytes);
+}
+
+TEST_F(SectorWrites, CancelledOneTakesNoEffectAfterALaterRead) {
+  Gateway& gateway = create_writer();
+  servers[2].device.set_stalled(true);
+  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kSectorBytes, 7));
+  const auto write_sector = [&](size_t index) -> Task<> {
+    statuses.push_back(co_await gateway.volume.write(index * kSectorBytes, data, gateway));
+  };
+  const auto read_second_sector = [&] {
+    return simulation.run_task(gateway.volume.read(kSectorBytes, kSectorBytes)).value().data()[0];
+  };
+  TaskScope first_write, second_write;
+  first_write.spawn(write_sector(0));
+  second_write.spawn(write_sector(1));
+  simulation.advance_time(100ms);
+  second_write.cancel_all();
+  const uint8_t value = read_second_sector();
+  ASSERT_THAT(statuses, testing::IsEmpty());
+  servers[2].device.set_stalled(false);
+  ASSERT_TRUE(simulation.wait_until([&] { return first_write.is_empty(); }, 1min));
+  EXPECT_THAT(statuses, testing::ElementsAre(absl::OkStatus()));
+  EXPECT_EQ(read_second_sector(), value);
 }
 
 TEST_F(SectorWrites, FailTogetherWithoutAWriteQuorum) {

@@ -1,6 +1,7 @@
 // Requests that wait in a gateway for the budget, the bulk window or a quorum.
 
 #include "runtime/parallel.h"
+#include "simulation/runtime/planted_bug.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -282,6 +283,14 @@ class SectorWrites : public RequestQueue {
     return simulation.run_task(servers[0].instance->store->read_blocks(object_id, {0, 1}))->extents.front().version;
   }
 
+  // The read that precedes a partial write may first wait for a stalled disk.
+  void wait_for_new_version() {
+    const Version version = get_stored_version();
+    const TimePoint deadline = simulation.get_time() + 5s;
+    while (get_stored_version() == version && simulation.get_time() < deadline) simulation.advance_time(10ms);
+    ASSERT_GT(get_stored_version(), version);
+  }
+
   std::vector<Status> statuses;
 };
 
@@ -299,7 +308,7 @@ TEST_F(SectorWrites, AreRepeatedTogetherInALaterEpoch) {
   Gateway& gateway = create_writer();
   servers[2].device.set_stalled(true);
   start_sector_writes(gateway);
-  simulation.advance_time(100ms);
+  wait_for_new_version();
   ASSERT_THAT(statuses, testing::IsEmpty());
   const uint64_t epoch = get_stored_version().epoch;
   ASSERT_EQ(read_block(add_gateway(), 1), 0);
@@ -314,7 +323,7 @@ TEST_F(SectorWrites, DoNotTakeEffectAgainAfterAnotherGatewaysWrite) {
   Gateway& gateway = create_writer();
   servers[2].device.set_stalled(true);
   start_sector_writes(gateway);
-  simulation.advance_time(100ms);
+  wait_for_new_version();
   gateway.process.pause();
   servers[2].device.set_stalled(false);
   Gateway& other = add_gateway();
@@ -329,7 +338,13 @@ TEST_F(SectorWrites, DoNotTakeEffectAgainAfterAnotherGatewaysWrite) {
   EXPECT_EQ(std::ranges::count(*data, 99), kBlockBytes);
 }
 
-TEST_F(SectorWrites, CancelledOneTakesNoEffectAfterALaterRead) {
+// The parameter is whether the planted bug is enabled, which the test must then reveal.
+class CancelledSectorWrite : public SectorWrites, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(PlantedBug, CancelledSectorWrite, testing::Bool());
+
+TEST_P(CancelledSectorWrite, TakesNoEffectAfterALaterRead) {
+  const auto bug = simulation::enable_planted_bug("merged_write_outlives_cancellation");
+  test_hooks::get_planted_bugs().at("merged_write_outlives_cancellation") = GetParam();
   Gateway& gateway = create_writer();
   servers[2].device.set_stalled(true);
   const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kSectorBytes, 7));
@@ -342,14 +357,14 @@ TEST_F(SectorWrites, CancelledOneTakesNoEffectAfterALaterRead) {
   TaskScope first_write, second_write;
   first_write.spawn(write_sector(0));
   second_write.spawn(write_sector(1));
-  simulation.advance_time(100ms);
+  wait_for_new_version();
   second_write.cancel_all();
   const uint8_t value = read_second_sector();
   ASSERT_THAT(statuses, testing::IsEmpty());
   servers[2].device.set_stalled(false);
   ASSERT_TRUE(simulation.wait_until([&] { return first_write.is_empty(); }, 1min));
   EXPECT_THAT(statuses, testing::ElementsAre(absl::OkStatus()));
-  EXPECT_EQ(read_second_sector(), value);
+  EXPECT_EQ(read_second_sector() != value, GetParam());
 }
 
 TEST_F(SectorWrites, FailTogetherWithoutAWriteQuorum) {

@@ -3,73 +3,63 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
-#include "client/ownership/ownership.h"
+#include "client/volume/mergeable_write.h"
 
 namespace fedpool::client {
 
-RangeLock::MergedWrites::~MergedWrites() {
-  if (!is_empty()) set_result(absl::AbortedError("a write of the same block was cancelled"));
-}
-
-void RangeLock::MergedWrites::take_successors(RangeLock& lock) {
-  uint64_t end_byte = lock.end_byte_;
-  for (auto next = std::next(lock.queue_.iterator_to(lock)); lock.has_successor_ && next != lock.queue_.end();) {
-    RangeLock& other = *next++;
-    if (!other.blocks_.overlaps(lock.blocks_)) continue;
-    if (&other.origin_ != &lock.origin_ || other.data_.empty() || !other.deferred_writes_.empty() ||
-        other.begin_byte_ < end_byte || other.blocks_.end > lock.blocks_.end) {
-      return;
-    }
-    FEDPOOL_COVER("client.write_merged");
-    end_byte = other.end_byte_;
-    other.leave_queue();
-    other.state_ = State::kMerged;
-    other.merged_writes_ = this;
-    locks_.push_back(other);
-  }
-}
-
-void RangeLock::MergedWrites::add_to_attempt(Buffer& data, uint64_t first_block, OwnershipPtr ownership) {
-  ownership_ = std::move(ownership);
-  for (const RangeLock& lock : locks_) {
-    std::ranges::copy(lock.data_,
-                      data.get_slice(lock.begin_byte_ - first_block * kBlockBytes, lock.data_.size()).data());
-  }
-}
-
-void RangeLock::MergedWrites::set_result(const Status& status) {
-  for (RangeLock& lock : locks_) {
-    lock.state_ = State::kCompleted;
-    lock.result_ = status;
-    lock.changed_.notify_all();
-  }
-  locks_.clear();
-}
-
 RangeLock::~RangeLock() {
   if (state_ == State::kQueued) leave_queue();
-  if (state_ == State::kMerged && !FEDPOOL_PLANTED_BUG("merged_write_outlives_cancellation"))
-    merged_writes_->ownership_->end_epoch();
-  resume_deferred_writes(FEDPOOL_PLANTED_BUG("overwrite_by_failed_write") ? State::kCompleted : State::kUnlinked);
+  resume_deferred_writes(FEDPOOL_PLANTED_BUG("overwrite_by_failed_write") ? State::kOverwritten : State::kUnlinked);
 }
 
 Task<> RangeLock::wait_until(TimePoint deadline) {
-  while (state_ != State::kCompleted) {
+  while (state_ != State::kOverwritten) {
     if (state_ == State::kUnlinked) {
       FEDPOOL_COVER("client.deferred_write_requeued");
       enter_queue();
     }
     if (is_granted()) {
-      // A write that others wait for is not deferred, so none starves.
-      RangeLock* covering = deferred_writes_.empty() ? find_last_covering_write() : nullptr;
+      // A write that others wait for is not deferred, so none starves. One that may be stored could take effect twice.
+      const bool can_defer = deferred_writes_.empty() && (mergeable_ == nullptr || !mergeable_->may_be_stored());
+      RangeLock* covering = can_defer ? find_last_covering_write() : nullptr;
       if (covering == nullptr) co_return;
       leave_queue();
       state_ = State::kDeferred;
       covering->deferred_writes_.push_back(*this);
     }
-    if (!co_await changed_.wait_until(deadline)) break;
+    if (!co_await changed_.wait_until(deadline)) co_return;
   }
-  while (state_ == State::kMerged) co_await changed_.wait();
+  FEDPOOL_COVER("client.write_overwritten");
+}
+
+RangeLock::MergeableWrites RangeLock::list_mergeable_writes() const {
+  MergeableWrites writes;
+  if (mergeable_ == nullptr || !has_successor_) return writes;
+  uint64_t end_byte = end_byte_;
+  for (auto lock = std::next(queue_.iterator_to(*this)); lock != queue_.end(); ++lock) {
+    if (!lock->blocks_.overlaps(blocks_)) continue;
+    if (&lock->origin_ != &origin_ || lock->mergeable_ == nullptr || !lock->mergeable_->can_merge() ||
+        lock->begin_byte_ < end_byte || !lock->deferred_writes_.empty()) {
+      break;
+    }
+    end_byte = lock->end_byte_;
+    writes.push_back(lock->mergeable_);
+  }
+  return writes;
+}
+
+void RangeLock::mark_durable(TimePoint time, Version version) {
+  progress_time_ = time;
+  resume_deferred_writes(State::kOverwritten);
+  if (mergeable_ == nullptr || !has_successor_) return;
+  for (auto next = std::next(queue_.iterator_to(*this)); next != queue_.end();) {
+    RangeLock& lock = *next++;
+    if (lock.mergeable_ == nullptr || !lock.mergeable_->try_complete(version)) continue;
+    FEDPOOL_COVER("client.write_merged");
+    lock.leave_queue();
+    lock.state_ = State::kOverwritten;
+    lock.changed_.notify_all();
+  }
 }
 
 bool RangeLock::blocks_other_origin() const {
@@ -111,7 +101,6 @@ RangeLock* RangeLock::find_last_covering_write() {
 
 void RangeLock::resume_deferred_writes(State state) {
   for (RangeLock& deferred : deferred_writes_) {
-    if (state == State::kCompleted) FEDPOOL_COVER("client.write_overwritten");
     deferred.state_ = state;
     deferred.changed_.notify_all();
   }

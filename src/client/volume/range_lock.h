@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/task.h"
 #include "base/units.h"
 #include "client/volume.h"
@@ -8,7 +10,7 @@
 
 namespace fedpool::client {
 
-class Ownership;
+class MergeableWrite;
 
 // A write's exclusive lock on the blocks that contain its bytes, requested on construction and released on destruction.
 // Overlapping requests are granted in FIFO order.
@@ -16,34 +18,14 @@ class RangeLock : public ListHook {
  public:
   using Queue = IntrusiveList<RangeLock>;
 
-  // The writes that another one stores along with its own bytes. They have left the queue, and share its result.
-  class MergedWrites {
-   public:
-    ~MergedWrites();
+  using MergeableWrites = absl::InlinedVector<MergeableWrite*, 8>;
 
-    [[nodiscard]] bool is_empty() const { return locks_.empty(); }
-    // Takes the writes that directly follow the granted `lock`, have its origin, and lie behind its bytes and within
-    // its blocks, without an overlap.
-    void take_successors(RangeLock& lock);
-    // Copies their bytes to `data`, which starts at `first_block` and is sent next. The cancellation of one of them
-    // then ends the epoch of `ownership`, like that of any sent write, so that it cannot take effect after a later
-    // read.
-    void add_to_attempt(Buffer& data, uint64_t first_block, std::shared_ptr<Ownership> ownership);
-    void set_result(const Status& status);
-
-   private:
-    friend class RangeLock;
-
-    Queue locks_;
-    std::shared_ptr<Ownership> ownership_;
-  };
-
-  // `data` is empty for zeros. The references must outlive this object.
-  RangeLock(Scheduler& scheduler, Queue& queue, const RequestOrigin& origin, const Buffer& data, uint64_t begin_byte,
-            uint64_t end_byte)
+  // `mergeable` is null unless the write has data for a part of one block.
+  RangeLock(Scheduler& scheduler, Queue& queue, const RequestOrigin& origin, uint64_t begin_byte, uint64_t end_byte,
+            MergeableWrite* mergeable)
       : queue_(queue),
         origin_(origin),
-        data_(data),
+        mergeable_(mergeable),
         begin_byte_(begin_byte),
         end_byte_(end_byte),
         blocks_{begin_byte / kBlockBytes, divide_rounding_up(end_byte, kBlockBytes)},
@@ -56,28 +38,26 @@ class RangeLock : public ListHook {
 
   [[nodiscard]] BlockRange get_blocks() const { return blocks_; }
   [[nodiscard]] bool is_granted() const { return state_ == State::kQueued && predecessor_count_ == 0; }
-  // Whether another write has completed this one: a durable one that replaces all its bytes, or one that merged it.
-  [[nodiscard]] bool is_completed() const { return state_ == State::kCompleted; }
-  // Requires is_completed().
-  [[nodiscard]] const Status& get_result() const { return result_; }
+  // Whether a write that replaces or includes all bytes of this one is durable, which completes this one too.
+  [[nodiscard]] bool is_overwritten() const { return state_ == State::kOverwritten; }
   // Requires is_granted().
   [[nodiscard]] bool blocks_other_origin() const;
 
-  // Returns once is_granted() or is_completed(), or at `deadline` with neither. A merged write has no deadline, because
-  // a repetition on its own could take effect twice. If a waiting write of the same origin replaces all bytes of this
-  // one, it goes first, so that the rate of writes to one block is not limited by the write latency.
+  // Returns once is_granted() or is_overwritten(), or at `deadline` with neither. If a waiting write of the same origin
+  // replaces all bytes of this one, it goes first, so that the rate of writes to one block is not limited by the write
+  // latency.
   Task<> wait_until(TimePoint deadline);
-  // Requires is_granted().
-  void mark_durable(TimePoint time) {
-    progress_time_ = time;
-    resume_deferred_writes(State::kCompleted);
-  }
+  // Requires is_granted(). Returns the writes of the same block that directly follow this one, as long as each lies
+  // behind the previous one's bytes. They have the same origin, so one check of the connection covers them all.
+  [[nodiscard]] MergeableWrites list_mergeable_writes() const;
+  // Requires is_granted(). Also completes the writes that have joined the attempt of `version`.
+  void mark_durable(TimePoint time, Version version);
   // Returns when a write that this one had to wait for last became durable.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
  private:
-  // kQueued is linked into queue_, kDeferred into the deferred_writes_ of a later write, and kMerged into MergedWrites.
-  enum class State { kQueued, kDeferred, kMerged, kCompleted, kUnlinked };
+  // kQueued is linked into queue_, and kDeferred into the deferred_writes_ of a later write.
+  enum class State { kQueued, kDeferred, kOverwritten, kUnlinked };
 
   void enter_queue();
   void leave_queue();
@@ -86,13 +66,11 @@ class RangeLock : public ListHook {
 
   Queue& queue_;
   const RequestOrigin& origin_;
-  const Buffer& data_;
+  MergeableWrite* mergeable_;
   uint64_t begin_byte_;
   uint64_t end_byte_;
   BlockRange blocks_;
   State state_ = State::kUnlinked;
-  MergedWrites* merged_writes_ = nullptr;  // Valid in kMerged.
-  Status result_;
   size_t predecessor_count_ = 0;
   bool has_successor_ = false;  // A later write has overlapped this one in the queue.
   TimePoint progress_time_ = TimePoint::min();

@@ -7,6 +7,7 @@
 #include "client/exclusive/writer_claim.h"
 #include "client/quorum/quorum_write.h"
 #include "client/quorum/unwritten_probe.h"
+#include "client/volume/mergeable_write.h"
 #include "replication/epoch.h"
 #include "replication/shaped_store.h"
 
@@ -162,24 +163,13 @@ Task<> ShardSession::skip_pending_writes(Ownership& ownership, BlockContents& co
 }
 
 Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
-  return write.is_partial() ? write_partial_blocks(std::move(write), options, origin)
-                            : run_write(std::move(write), options, origin, nullptr);
-}
-
-Task<Status> ShardSession::write_partial_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin) {
-  RangeLock::MergedWrites merged;
-  Status status = co_await run_write(std::move(write), options, origin, &merged);
-  merged.set_result(status);
-  co_return status;
-}
-
-Task<Status> ShardSession::run_write(ShardWrite write, RequestOptions options, const RequestOrigin& origin,
-                                     RangeLock::MergedWrites* merged) {
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
+  MergeableWrite mergeable(write.data, write.first_byte, sent);
+  MergeableWrite* const merge_offer = write.is_partial() && write.blocks.size() == 1 ? &mergeable : nullptr;
   PendingWrite pending{.origin = origin, .version = sent.version, .blocks = write.blocks};
   OwnershipPtr attempt_ownership;
   std::optional<QuorumWrite> attempt;
@@ -187,9 +177,9 @@ Task<Status> ShardSession::run_write(ShardWrite write, RequestOptions options, c
   bool was_proof_late = false;
   Duration confirmation_timeout = kConfirmationTimeout;
   while (true) {
-    if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, write.data, begin_byte, end_byte).is_granted()) {
+    if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte, merge_offer).is_granted()) {
       co_await wait_for_lock(*lock, options);
-      if (lock->is_completed()) co_return lock->get_result();
+      if (lock->is_overwritten()) co_return absl::OkStatus();
       if (!lock->is_granted())
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
@@ -222,7 +212,7 @@ Task<Status> ShardSession::run_write(ShardWrite write, RequestOptions options, c
       FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_tail_capacity(*admission->ownership, options));
       if (admission->ownership->has_ended()) continue;
     }
-    may_be_stored |= attempt && attempt->may_be_stored();
+    may_be_stored |= mergeable.may_be_stored() || (attempt && attempt->may_be_stored());
     if (!pending.is_linked()) pending_writes_.push_back(pending);
     pending.is_overtaken = false;
     record_writer(origin, write.blocks);
@@ -236,7 +226,7 @@ Task<Status> ShardSession::run_write(ShardWrite write, RequestOptions options, c
         running_write.reset();
         confirmation_timeout = was_proof_late ? kMaxConfirmationTimeout : kExtendedConfirmationTimeout;
         // A later write must not pass one that may be stored, which would then take effect twice.
-        if (!may_be_stored && (merged == nullptr || merged->is_empty())) lock.reset();
+        if (!may_be_stored) lock.reset();
         status = co_await wait_for_silent_origin(origin, fence_number, lock, options);
       }
       FEDPOOL_CO_RETURN_IF_ERROR(status);
@@ -264,16 +254,18 @@ Task<Status> ShardSession::run_write(ShardWrite write, RequestOptions options, c
       if (should_repeat_read(whole_blocks.status())) continue;
       if (!whole_blocks.ok()) co_return whole_blocks.status();
       sent.data = *std::move(whole_blocks);
-      if (!attempt) merged->take_successors(*lock);
-      merged->add_to_attempt(sent.data, sent.blocks.begin, admission->ownership);
     }
     FEDPOOL_CHECK(lock->is_granted() && (sent.data.empty() || sent.data.size() == sent.blocks.size() * kBlockBytes),
                   "the write of [{}, {}) with size={} lacks its lock or whole blocks", sent.blocks.begin,
                   sent.blocks.end, sent.data.size());
+    const RangeLock::MergeableWrites merged_writes = lock->list_mergeable_writes();
+    for (const MergeableWrite* merged : merged_writes) merged->copy_bytes(sent.data);
     attempt.reset();
     attempt_ownership = admission->ownership;
     sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
+    for (MergeableWrite* merged : merged_writes)
+      merged->join_attempt(sent, attempt_ownership, epochs_.get_settlement());
     attempt->mark_tenant_write();
     const bool is_exclusive = epochs_.get_claim() != nullptr && epochs_.get_claim()->get_record().has_holder();
     History* const history = epochs_.find_history();
@@ -288,7 +280,7 @@ Task<Status> ShardSession::run_write(ShardWrite write, RequestOptions options, c
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
     if (status.ok()) {
       progress_.success_time = gateway.runtime.get_time();
-      lock->mark_durable(progress_.success_time);
+      lock->mark_durable(progress_.success_time, sent.version);
       if (is_exclusive) epochs_.get_claim()->record_exclusive_write();
       throttle_.record_success(progress_.success_time - send_time);
       if (queued_write) history->preserve_write(std::move(queued_write), attempt->resolve_prior_extents());
@@ -360,7 +352,7 @@ Task<> ShardSession::wait_for_lock(RangeLock& lock, RequestOptions& options) {
     if (lock.get_progress_time() > progress_time) {
       options.deadline += lock.get_progress_time() - std::exchange(progress_time, lock.get_progress_time());
     }
-    if (lock.is_granted() || lock.is_completed() || has_write_timed_out(options.deadline)) co_return;
+    if (lock.is_granted() || lock.is_overwritten() || has_write_timed_out(options.deadline)) co_return;
   }
 }
 

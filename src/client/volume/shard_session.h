@@ -73,10 +73,6 @@ class ShardSession {
     bool is_overtaken = false;         // A read has started since the latest check of `origin` began.
   };
 
-  Task<Status> write_partial_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
-  // `merged` is null unless the write is partial.
-  Task<Status> run_write(ShardWrite write, RequestOptions options, const RequestOrigin& origin,
-                         RangeLock::MergedWrites* merged);
   // Both fail as QuorumRead::read_contents().
   Task<Result<BlockContents>> read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
                                             const RequestOptions& options);

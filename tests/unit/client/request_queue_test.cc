@@ -251,14 +251,15 @@ class SectorWrites : public RequestQueue {
   static constexpr size_t kSectorBytes = 512;
   static constexpr size_t kSectorCount = kBlockBytes / kSectorBytes;
 
-  // Writes the value index + 2 to each sector of block 0 at once.
+  // Writes the value index + 2.
+  Task<> write_sector(Gateway& gateway, size_t index) {
+    const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kSectorBytes, index + 2));
+    statuses.push_back(co_await gateway.volume.write(index * kSectorBytes, data, gateway));
+  }
+
+  // Writes each sector of block 0 at once.
   void start_sector_writes(Gateway& gateway) {
-    for (size_t index = 0; index < kSectorCount; ++index) {
-      gateway.tasks.spawn([&, index]() -> Task<> {
-        const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kSectorBytes, index + 2));
-        statuses.push_back(co_await gateway.volume.write(index * kSectorBytes, data, gateway));
-      });
-    }
+    for (size_t index = 0; index < kSectorCount; ++index) gateway.tasks.spawn(write_sector(gateway, index));
   }
 
   bool wait_for_results() {
@@ -347,16 +348,12 @@ TEST_P(CancelledSectorWrite, TakesNoEffectAfterALaterRead) {
   test_hooks::get_planted_bugs().at("merged_write_outlives_cancellation") = GetParam();
   Gateway& gateway = create_writer();
   servers[2].device.set_stalled(true);
-  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kSectorBytes, 7));
-  const auto write_sector = [&](size_t index) -> Task<> {
-    statuses.push_back(co_await gateway.volume.write(index * kSectorBytes, data, gateway));
-  };
   const auto read_second_sector = [&] {
     return simulation.run_task(gateway.volume.read(kSectorBytes, kSectorBytes)).value().data()[0];
   };
   TaskScope first_write, second_write;
-  first_write.spawn(write_sector(0));
-  second_write.spawn(write_sector(1));
+  first_write.spawn(write_sector(gateway, 0));
+  second_write.spawn(write_sector(gateway, 1));
   wait_for_new_version();
   second_write.cancel_all();
   const uint8_t value = read_second_sector();
@@ -365,6 +362,21 @@ TEST_P(CancelledSectorWrite, TakesNoEffectAfterALaterRead) {
   ASSERT_TRUE(simulation.wait_until([&] { return first_write.is_empty(); }, 1min));
   EXPECT_THAT(statuses, testing::ElementsAre(absl::OkStatus()));
   EXPECT_EQ(read_second_sector() != value, GetParam());
+}
+
+TEST_F(SectorWrites, SucceedAfterTheCancellationOfTheFirst) {
+  Gateway& gateway = create_writer();
+  servers[2].device.set_stalled(true);
+  TaskScope first_write;
+  first_write.spawn(write_sector(gateway, 0));
+  for (size_t index = 1; index < kSectorCount; ++index) gateway.tasks.spawn(write_sector(gateway, index));
+  wait_for_new_version();
+  first_write.cancel_all();
+  servers[2].device.set_stalled(false);
+  gateway.tasks.spawn(write_sector(gateway, 0));
+  ASSERT_TRUE(wait_for_results());
+  EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
+  expect_sectors(gateway);
 }
 
 TEST_F(SectorWrites, FailTogetherWithoutAWriteQuorum) {

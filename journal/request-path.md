@@ -48,11 +48,18 @@ Trims of written blocks went from 13 (11-16) to 29 (26-55) thousand a second, an
 
 ## Sector writes
 
-**This was withdrawn; dc537bc5 has it.** In default seed 70002916, a cancelled write took effect after a later read: its bytes were already
-in the write that had taken it along, and only the cancellation of that one would have ended the epoch. A new attempt must end it for either.
+Sequential writes of 512 bytes each waited for the block's lock, read the block and wrote it. Now the holder of the lock adds the queued writes that directly follow it, just
+before it sends. They must have its origin, so that its check of the connection covers them. Only disjoint ones are merged: two overlapping writes can replace a third together, which
+the simulator's check of acknowledged writes rejects.
 
-A write of a partial block took along the queued writes that directly follow it, just before it is sent. They must have its origin, so that its check of the connection
-covers them. They share its result and have no timeout, because a repetition on their own could take effect twice. The first version also merged overlapping writes. Two of them can
-replace a third together, which the simulator's check of acknowledged writes rejects, so only disjoint ones are merged.
+| Design | Result |
+|---|---|
+| Merged writes leave the queue, and share the first one's result (dc537bc5) | **Withdrawn.** In default seed 70002916, a cancelled write took effect after a later read, because only the cancellation of the first one ended the epoch. |
+| The same, but each cancellation ends the epoch (553147fa) | No wrong answer in 1,700 seeds. In one, the first write was cancelled, and the others failed with it although the cluster was healthy. |
+| Merge in the NBD and vhost-user front ends | Not built. It merges only what arrives together, unless it holds requests back, which needs a second queue with its own order. |
+| **Merged writes stay in the queue, and the attempt counts as their own** (`MergeableWrite`) | Chosen. If it is not committed, each continues as any write that may be stored. So no result is shared, and timeouts need no exception. |
 
-Sequential writes of 512 bytes at queue depth 32 went from 7 (6-10) to 38 (29-46) thousand a second, and from 75 to 14 µs.
+The default workload merges 0.5 writes per seed, too few to show such bugs. With 80% of the writes changed to single sectors of one block, 1,850 seeds of six focuses
+merged 31,000 writes without a failure.
+
+Real processes on a loaded host, sequential writes of 512 bytes at queue depth 32, three alternating runs: from 12.6 (11.8-13.4) to 58.7 (55.6-65.3) thousand a second, and from 87 to 17 CPU µs in the gateway and the servers.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "client/volume/mergeable_write.h"
 
 namespace fedpool::client {
 
@@ -18,8 +19,9 @@ Task<> RangeLock::wait_until(TimePoint deadline) {
       enter_queue();
     }
     if (is_granted()) {
-      // A write that others wait for is not deferred, so none starves.
-      RangeLock* covering = deferred_writes_.empty() ? find_last_covering_write() : nullptr;
+      // A write that others wait for is not deferred, so none starves. One that may be stored could take effect twice.
+      const bool can_defer = deferred_writes_.empty() && (mergeable_ == nullptr || !mergeable_->may_be_stored());
+      RangeLock* covering = can_defer ? find_last_covering_write() : nullptr;
       if (covering == nullptr) co_return;
       leave_queue();
       state_ = State::kDeferred;
@@ -28,6 +30,36 @@ Task<> RangeLock::wait_until(TimePoint deadline) {
     if (!co_await changed_.wait_until(deadline)) co_return;
   }
   FEDPOOL_COVER("client.write_overwritten");
+}
+
+RangeLock::MergeableWrites RangeLock::list_mergeable_writes() const {
+  MergeableWrites writes;
+  if (mergeable_ == nullptr || !has_successor_) return writes;
+  uint64_t end_byte = end_byte_;
+  for (auto lock = std::next(queue_.iterator_to(*this)); lock != queue_.end(); ++lock) {
+    if (!lock->blocks_.overlaps(blocks_)) continue;
+    if (&lock->origin_ != &origin_ || lock->mergeable_ == nullptr || !lock->mergeable_->can_merge() ||
+        lock->begin_byte_ < end_byte || !lock->deferred_writes_.empty()) {
+      break;
+    }
+    end_byte = lock->end_byte_;
+    writes.push_back(lock->mergeable_);
+  }
+  return writes;
+}
+
+void RangeLock::mark_durable(TimePoint time, Version version) {
+  progress_time_ = time;
+  resume_deferred_writes(State::kOverwritten);
+  if (mergeable_ == nullptr || !has_successor_) return;
+  for (auto next = std::next(queue_.iterator_to(*this)); next != queue_.end();) {
+    RangeLock& lock = *next++;
+    if (lock.mergeable_ == nullptr || !lock.mergeable_->try_complete(version)) continue;
+    FEDPOOL_COVER("client.write_merged");
+    lock.leave_queue();
+    lock.state_ = State::kOverwritten;
+    lock.changed_.notify_all();
+  }
 }
 
 bool RangeLock::blocks_other_origin() const {

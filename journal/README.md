@@ -110,5 +110,6 @@ Read these first:
 | | [simulated-front-ends](simulated-front-ends.md) | NBD connections in the simulator |
 | | [history-check](history-check.md) | Recorded client histories on real processes |
 | | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |
-| Releases | [fix-costs](fix-costs.md) | What the fixes of 0.4.1 cost in speed |
+| Releases | [design-review](design-review.md) | Which special cases to delete, and what became of each proposal |
+| | [fix-costs](fix-costs.md) | What the fixes of 0.4.1 cost in speed |
 | | [figures-0.3.0](figures-0.3.0) | The measurements of 0.3.0, with Ceph, Vitastor and 18,000 processes |

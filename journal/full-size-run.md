@@ -100,6 +100,14 @@ The limits of the creations and of the cold start count the processor time that 
 On 15 machines the same code carried 26,400 requests a second through the failure of 33 servers with attainment 0.96, no error and no move in an untouched pool. Its packets fell from 21,200 to
 15,500 a second. The slowest machine had 21% steal there, and 30% in the earlier rehearsal, so the runs are not equal.
 
+## The third full run
+
+Questions that one host cannot answer:
+
+1. A tenth of the fleet, 24 machines: do 20,000 volumes on 500 gateways attach within 60 s, with no error and no move? One host lacks the processors for their handshakes.
+2. Rehearsal, 30 machines with 4 cores: a tunnel has one thread, so do twice as many machines of half the size shorten its queue?
+3. Full size, with the changes for [slow hosts](slow-hosts.md): are untouched pools left alone, and how far is attainment from the echo's?
+
 ## What stands in the way
 
 1. **These machines cannot show the target.** A bare echo exceeded 50 ms in 25% of its requests and 100 ms in 8%; the target permits 1%. With 225 peers a tunnel combines fewer packets

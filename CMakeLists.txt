@@ -10,7 +10,7 @@ include(cmake/modules.cmake)
 
 # Each module may depend only on those before it.
 set(FEDPOOL_MODULES base runtime rpc store shaper membership health consensus market replication pool directory
-                    server traffic client nbd vhost admin cli)
+                    server traffic encryption client nbd vhost admin cli)
 add_modules(${FEDPOOL_MODULES})
 
 enable_testing()

@@ -13,6 +13,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/completion.bash DESTINATION usr/share/
 install(FILES fedpool.toml DESTINATION etc/fedpool)
 install(FILES fedpool-gateway.service fedpool-server@.service DESTINATION lib/systemd/system)
 install(FILES 70-fedpool.rules DESTINATION lib/udev/rules.d)
+install(PROGRAMS fedpool-key-directory DESTINATION usr/libexec/fedpool)
 install(FILES alerts.yml DESTINATION usr/share/fedpool)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION usr/share/doc/fedpool OPTIONAL)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION usr/share/doc/fedpool)

@@ -1,6 +1,5 @@
 #include "admin/admin_client.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -104,20 +103,20 @@ std::pair<std::string, std::string> split_unique_id(const std::string& volume_na
 Status resolve_unique_id(const proto::PoolRef& pool, auto& request) {
   const auto [name, unique_id] = split_unique_id(request.name());
   if (unique_id.empty()) return absl::OkStatus();
-  uint32_t volume_id = 0;
-  if (!absl::SimpleAtoi(unique_id.substr(unique_id.find('-') + 1), &volume_id) ||
-      unique_id != make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume_id})) {
+  const auto ids = parse_unique_volume_id(unique_id);
+  if (!ids || ids->first != PoolId{pool.pool_id()}) {
     return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool.name(), request.name()));
   }
   request.set_name(name);
-  request.set_volume_id(volume_id);
+  request.set_volume_id(to_number(ids->second));
   return absl::OkStatus();
 }
 
 }  // namespace
 
-proto::PoolTarget make_target(const TargetChange& fields) {
+proto::PoolTarget make_target(const TargetChange& fields, bool is_encrypted) {
   proto::PoolTarget target;
+  target.set_is_encrypted(is_encrypted);
   target.set_capacity_bytes(fields.capacity_bytes());
   target.set_iops(fields.iops());
   target.set_p99_us(fields.p99_us());
@@ -249,7 +248,10 @@ Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, prot
   if (!existing.ok()) co_return existing.status();
   if (existing->target().SerializeAsString() == target.SerializeAsString()) co_return CreateOutcome::kAlreadyExists;
   co_return absl::AlreadyExistsError(
-      fmt::format("pool '{}' already exists with another target: change its target instead", pool_name));
+      existing->target().is_encrypted() == target.is_encrypted()
+          ? fmt::format("pool '{}' already exists with another target: change its target instead", pool_name)
+          : fmt::format("pool '{}' already exists, and is {}encrypted", pool_name,
+                        target.is_encrypted() ? "not " : ""));
 }
 
 Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request, std::string* warning) {

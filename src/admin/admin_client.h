@@ -11,6 +11,7 @@
 #include "base/export_name.h"
 #include "directory/cluster_init.h"
 #include "directory/directory_client.h"
+#include "encryption/key_audit.h"
 #include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
 #include "pool/recovery.pb.h"
@@ -146,7 +147,7 @@ inline constexpr uint32_t kDefaultCopies = 3;
 inline constexpr uint32_t kDefaultWritePercent = 50;
 
 // Returns the target with these fields, and with the defaults for absent copies and write_percent.
-proto::PoolTarget make_target(const TargetChange& fields);
+proto::PoolTarget make_target(const TargetChange& fields, bool is_encrypted = false);
 
 Status validate_maintenance_duration(Duration duration);
 // Fails with kFailedPrecondition unless `effects`, a result of AdminClient::check_maintenance(), is empty.
@@ -270,6 +271,10 @@ class AdminClient {
   Task<Status> revoke_credential(std::string pool_name, std::string label);
   // Returns the labels.
   Task<Result<std::vector<std::string>>> list_credentials(std::string pool_name);
+
+  Task<Result<std::vector<encryption::KeyInfo>>> audit_keys(encryption::KeyService& keys, bool destroys_leftovers) {
+    return encryption::audit_keys(runtime_, endpoint_, directory_, keys, destroys_leftovers);
+  }
 
   // Returns those that have contacted a running server within 30 s, or have an attached volume.
   Task<Result<std::vector<GatewayInfo>>> list_gateways();

@@ -191,7 +191,8 @@ Reply get_pool(const ApiCall& call) { co_return make_response(co_await call.admi
 
 Reply create_pool(const ApiCall& call) {
   const Result<PoolCreation> creation = co_await call.admin.create_and_assess_pool(
-      call.names[0], make_target(get_target_change(call)),
+      call.names[0],
+      make_target(get_target_change(call), call.fields.contains("encrypt") && call.fields.at("encrypt") != 0),
       {.is_dry_run = call.is_dry_run, .requires_headroom = call.requires_headroom, .labels = call.labels});
   if (!creation.ok()) co_return creation.status();
   Json document = Json::object();
@@ -321,6 +322,12 @@ Reply revoke_credential(const ApiCall& call) {
   co_return make_response(co_await call.admin.revoke_credential(call.names[0], call.names[1]));
 }
 
+template <bool kDestroysLeftovers>
+Reply audit_keys(const ApiCall& call) {
+  if (call.key_service == nullptr) co_return absl::FailedPreconditionError("this gateway has no --key-command");
+  co_return make_response(co_await call.admin.audit_keys(*call.key_service, kDestroysLeftovers));
+}
+
 Reply issue_gateway_credential(const ApiCall& call) {
   co_return make_response(co_await call.admin.issue_gateway_credential(call.names[0], call.secret));
 }
@@ -394,7 +401,8 @@ std::span<const ApiRoute> get_api_routes() {
        "/api/v1/pools/{pool}",
        create_pool,
        {"capacity_bytes", "iops", "p99_ms"},
-       {"copies", "write_percent", "request_bytes", "snapshot_limit_bytes", "max_iops", "max_bandwidth", "labels"},
+       {"copies", "write_percent", "request_bytes", "snapshot_limit_bytes", "max_iops", "max_bandwidth", "labels",
+        "encrypt"},
        {"dry_run", "require_headroom"}},
       {"PATCH",
        "/api/v1/pools/{pool}",
@@ -434,6 +442,8 @@ std::span<const ApiRoute> get_api_routes() {
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},
       {"DELETE", "/api/v1/pools/{pool}/credentials/{label}", revoke_credential},
+      {"GET", "/api/v1/keys", audit_keys<false>},
+      {"POST", "/api/v1/keys/prune", audit_keys<true>},
       {"GET", "/api/v1/gateways", list_gateways},
       {"PUT", "/api/v1/gateways/{gateway}/credential", issue_gateway_credential},
       {"DELETE", "/api/v1/gateways/{gateway}/credential", revoke_gateway},

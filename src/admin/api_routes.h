@@ -16,6 +16,7 @@ struct ApiCall {
   StatusCache& cache;
   const rpc::ClusterSecret& secret;
   const traffic::GatewayStages& stages;
+  encryption::KeyService* key_service;  // Null without --key-command.
   // The path segments that the route has in braces, in order.
   std::vector<std::string> names;
   // The fields of the body. Those that end in "_ms" are converted to microseconds.

@@ -118,9 +118,9 @@ Status replace_flag_names(const Status& status) {
 }
 
 Result<uint64_t> parse_field(const std::string& name, const nlohmann::json& value) {
-  if (name == "exclusive") {
+  if (name == "exclusive" || name == "encrypt") {
     if (value.is_boolean()) return value.get<bool>() ? 1 : 0;
-    return absl::InvalidArgumentError("field 'exclusive' must be true or false");
+    return absl::InvalidArgumentError(fmt::format("field '{}' must be true or false", name));
   }
   const double number = value.is_number() ? value.get<double>() : -1;
   const bool is_milliseconds = name.ends_with("_ms");
@@ -196,7 +196,7 @@ HttpResponse make_authentication_challenge() {
 
 Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, const rpc::ClusterSecret& secret,
                                        HttpRequest request, const rpc::SecretKey* previous_key,
-                                       traffic::GatewayStages stages) {
+                                       traffic::GatewayStages stages, encryption::KeyService* key_service) {
   const std::pair<std::string, std::string> target = absl::StrSplit(request.target, absl::MaxSplits('?', 1));
   const auto& [path, query] = target;
   if (const auto file = find_static_file(path); file && request.method == "GET") co_return *file;
@@ -220,7 +220,7 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, c
       pool_admin.emplace(admin.make_pool_client(*permission->pool));
     }
     Result<HttpResponse> response = co_await call_route(
-        route, {pool_admin ? *pool_admin : admin, cache, secret, stages, *names}, query, request.body);
+        route, {pool_admin ? *pool_admin : admin, cache, secret, stages, key_service, *names}, query, request.body);
     if (!response.ok())
       co_return make_error_response(get_http_status_code(response.status()), replace_flag_names(response.status()));
     co_return *std::move(response);

@@ -124,6 +124,7 @@ Json make_json(const proto::PoolTarget& target) {
                               {"request_bytes", shaper::get_request_bytes(target.request_bytes())}},
                              target.max_iops(), target.max_bandwidth());
   if (target.snapshot_limit_bytes() != 0) document["snapshot_limit_bytes"] = target.snapshot_limit_bytes();
+  if (target.is_encrypted()) document["encrypt"] = true;
   return document;
 }
 
@@ -215,6 +216,17 @@ Json make_json(const VolumeInfo& volume) {
                              {"remaining_s", divide_rounding_up(retention->remaining_ms(), 1000)}};
   }
   return document;
+}
+
+std::string get_key_state_name(const encryption::KeyInfo& key) {
+  return std::array{"unknown", "in_use", "leftover", "destroyed"}.at(to_number(key.state));
+}
+
+Json make_json(const encryption::KeyInfo& key) {
+  return {{"id", key.key_id},
+          {"state", get_key_state_name(key)},
+          {"pool", key.pool_name.empty() ? Json() : Json(key.pool_name)},
+          {"reason", key.reason.empty() ? Json() : Json(key.reason)}};
 }
 
 Json make_json(const VolumeDetails& details) {

@@ -44,6 +44,8 @@ Json make_json(const pool::LabelList& labels);
 Json make_json(const GatewayInfo& gateway);
 Json make_json(const DrainAssessment& assessment);
 Json make_json(const traffic::GatewayStages& stages);
+std::string get_key_state_name(const encryption::KeyInfo& key);
+Json make_json(const encryption::KeyInfo& key);
 inline Json make_json(const std::string& text) { return text; }
 
 template <typename Element>

@@ -51,6 +51,17 @@ std::string make_unique_volume_id(PoolId pool_id, VolumeId volume_id) {
   return fmt::format("{:016x}-{}", to_number(pool_id), to_number(volume_id));
 }
 
+std::optional<std::pair<PoolId, VolumeId>> parse_unique_volume_id(const std::string& unique_id) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(unique_id, '-');
+  uint64_t pool_id = 0;
+  uint32_t volume_id = 0;
+  if (!absl::SimpleHexAtoi(parts.first, &pool_id) || !absl::SimpleAtoi(parts.second, &volume_id) ||
+      unique_id != make_unique_volume_id(PoolId{pool_id}, VolumeId{volume_id})) {
+    return std::nullopt;
+  }
+  return std::pair(PoolId{pool_id}, VolumeId{volume_id});
+}
+
 bool is_volume_of_pool(std::string_view unique_id, PoolId pool_id) {
   return unique_id.starts_with(fmt::format("{:016x}-", to_number(pool_id)));
 }

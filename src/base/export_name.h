@@ -1,7 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/ids.h"
 #include "base/status.h"
@@ -29,6 +31,8 @@ struct ExportName {
 
 // Returns the ID part of an export name.
 std::string make_unique_volume_id(PoolId pool_id, VolumeId volume_id);
+// Returns nullopt unless `unique_id` is a result of make_unique_volume_id().
+std::optional<std::pair<PoolId, VolumeId>> parse_unique_volume_id(const std::string& unique_id);
 bool is_volume_of_pool(std::string_view unique_id, PoolId pool_id);
 
 }  // namespace fedpool

@@ -23,6 +23,7 @@ std::vector<CommandGroup> make_command_groups() {
           make_snapshot_commands(),
           make_gateway_commands(),
           make_credential_commands(),
+          make_key_commands(),
           make_secret_commands(),
           {"generate",
            "Print the manual page or the shell completion",

@@ -17,6 +17,7 @@ CommandGroup make_volume_commands();
 CommandGroup make_snapshot_commands();
 CommandGroup make_gateway_commands();
 CommandGroup make_credential_commands();
+CommandGroup make_key_commands();
 CommandGroup make_secret_commands();
 
 // Part of the last log line of a `server run` that exits because of `server remove`.

@@ -9,6 +9,8 @@
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
 #include "cli/files.h"
+#include "cli/key_commands.h"
+#include "cli/key_program.h"
 #include "cli/local_addresses.h"
 #include "cli/peer_cache.h"
 #include "cli/pool_sockets.h"
@@ -32,14 +34,23 @@ Task<Status> serve_http(Session session, const traffic::GatewayStages& stages) {
   membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
   admin::PreviousCredential previous_credential(session.runtime, fleet, session.secret);
   admin::StatusCache cache(session.runtime, session.admin);
+  const std::unique_ptr<KeyProgram> keys = KeyProgram::create(session.runtime, session.arguments);
   admin::HttpServer server(session.runtime, [&](admin::HttpRequest request) {
     return admin::handle_http_request(session.admin, cache, session.secret, std::move(request),
-                                      previous_credential.find_key(), stages);
+                                      previous_credential.find_key(), stages, keys.get());
   });
   const Address address = session.arguments.get_text("--http-listen");
   FEDPOOL_CO_RETURN_IF_ERROR(server.listen(address));
   log_info("serving the dashboard, API and metrics at http://{}; 'fedpool secret token' prints the token", address);
   notify_service_manager("READY=1");
+  co_await session.runtime.wait_for_termination_signal();
+  co_return absl::OkStatus();
+}
+
+Task<Status> prune_keys(Session session) {
+  const std::unique_ptr<KeyProgram> keys = KeyProgram::create(session.runtime, session.arguments);
+  TaskScope tasks;
+  tasks.spawn(prune_keys_periodically(session, *keys));
   co_await session.runtime.wait_for_termination_signal();
   co_return absl::OkStatus();
 }
@@ -82,10 +93,12 @@ struct VolumeService {
   VolumeService(const Session& session, const PoolLimits& limits, nbd::RouteFunction route_export = nullptr)
       : runtime(session.runtime),
         directory(runtime, session.endpoint, session.arguments.get_items("--join")),
+        keys(KeyProgram::create(runtime, session.arguments)),
         catalog(client::make_volume_catalog(runtime, session.endpoint, directory,
                                             {.budgets = limits.budgets,
                                              .requires_volume_id = session.arguments.is_enabled("--require-volume-id"),
-                                             .stages = limits.stages})),
+                                             .stages = limits.stages,
+                                             .key_service = keys.get()})),
         nbd_server(nbd::create_server(runtime, *catalog,
                                       make_server_options(session.arguments, limits, std::move(route_export)))),
         vhost_server(std::make_unique<vhost::Server>(runtime, *catalog, *nbd_server,
@@ -120,6 +133,7 @@ struct VolumeService {
 
   LinuxRuntime& runtime;
   directory::DirectoryClient directory;
+  std::unique_ptr<KeyProgram> keys;
   std::unique_ptr<client::VolumeCatalog> catalog;
   std::unique_ptr<nbd::Server> nbd_server;
   std::unique_ptr<vhost::Server> vhost_server;
@@ -186,6 +200,10 @@ Task<Status> serve_volumes(Session session) {
     threads.push_back(start_thread(
         session, [&limits, &mailbox](Session own) { return serve_transferred_connections(own, limits, mailbox); },
         make_gateway_identity(arguments)));
+  }
+  if (service.keys) {
+    threads.push_back(
+        start_thread(session, prune_keys, {.name = arguments.get_text("--name"), .is_gateway_api = true}));
   }
   // HTTP has its own thread, so that a listing of a large fleet does not delay block I/O.
   if (arguments.contains("--http-listen")) {
@@ -268,6 +286,7 @@ Command make_gateway_run_command() {
             .help = "Let this group open the vhost-user sockets too; the gateway's user must be a member",
             .value_name = "GROUP"},
            make_state_directory_parameter(),
+           make_key_command_parameter(/*is_required=*/false),
            {.name = "--require-volume-id",
             .help = "Refuse the short export name POOL/VOLUME, which also matches a later volume of that name"},
            {.name = "--http-listen",

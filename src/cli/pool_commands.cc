@@ -23,7 +23,8 @@ admin::TargetChange get_target_change(const Arguments& arguments) {
 
 Task<Status> create_pool(Session session) {
   const std::string name = session.arguments.get_text("NAME");
-  const proto::PoolTarget target = admin::make_target(get_target_change(session.arguments));
+  const proto::PoolTarget target =
+      admin::make_target(get_target_change(session.arguments), session.arguments.is_enabled("--encrypt"));
   const Result<admin::PoolCreation> creation = co_await session.admin.create_and_assess_pool(
       name, target,
       {.is_dry_run = session.arguments.is_enabled("--dry-run"),
@@ -122,6 +123,9 @@ std::vector<Parameter> make_target_parameters(const Parameter& name, bool is_new
 CommandGroup make_pool_commands() {
   const Parameter name{.name = "NAME", .type = ValueType::kName, .help = "Name of the pool", .is_required = true};
   std::vector<Parameter> create_parameters = add_label_parameter(make_target_parameters(name, true));
+  create_parameters.push_back(
+      {.name = "--encrypt",
+       .help = "Encrypt each volume with a key from the gateways' --key-command; cannot be changed later"});
   create_parameters.push_back({.name = "--dry-run", .help = "Only report how many such pools fit, or what is short"});
   create_parameters.push_back(
       {.name = "--require-headroom", .help = "Refuse the pool if the fleet could then not absorb the loss of a rack"});

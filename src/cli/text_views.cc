@@ -265,10 +265,11 @@ std::string format_text(const admin::DrainStatus& status) {
 
 std::string format_text(const proto::PoolTarget& target) {
   return fmt::format(
-      "{}, {} IOPS ({}% writes{}), p99 {}, {} {}{}{}\n", format_size(target.capacity_bytes()),
+      "{}, {} IOPS ({}% writes{}), p99 {}, {} {}{}{}{}\n", format_size(target.capacity_bytes()),
       format_count(target.iops()), target.write_percent(),
       target.request_bytes() == 0 ? "" : ", requests of " + format_size(target.request_bytes()),
       format_microseconds(target.p99_us()), target.copies(), target.copies() == 1 ? "copy" : "copies",
+      target.is_encrypted() ? ", encrypted" : "",
       target.snapshot_limit_bytes() == 0 ? "" : ", snapshots up to " + format_size(target.snapshot_limit_bytes()),
       target.max_iops() + target.max_bandwidth() == 0
           ? ""
@@ -310,6 +311,7 @@ std::string format_text(const proto::PoolStatus& pool) {
 
   const proto::PoolTarget& target = pool.target();
   add_limit_row(summary, target.max_iops(), target.max_bandwidth());
+  if (target.is_encrypted()) summary.add_row({"Encryption", "AES-256-XTS"});
   Table comparison({"", ">TARGET", ">CURRENT"});
   comparison.add_row({"Capacity", format_size(target.capacity_bytes()), format_used_size(pool)});
   comparison.add_row({fmt::format("IOPS ({}% writes)", target.write_percent()), format_count(target.iops()),
@@ -403,6 +405,13 @@ std::string format_text(const admin::VolumeDetails& details) {
                    format_microseconds(attachment.report_age_ms() * 1000)});
   }
   return summary.format_rows() + "\n" + table.format_rows();
+}
+
+std::string format_text(const std::vector<encryption::KeyInfo>& keys) {
+  Table table({"KEY", "STATE", "POOL", "REASON"});
+  for (const encryption::KeyInfo& key : keys)
+    table.add_row({absl::CEscape(key.key_id), admin::get_key_state_name(key), key.pool_name, key.reason});
+  return table.format_rows();
 }
 
 std::string format_text(const admin::SloReport& report) {

@@ -20,6 +20,7 @@ std::string format_text(const std::vector<admin::VolumeUsage>& usages);
 std::vector<std::string> format_usage_cells(const admin::VolumeUsage& usage);
 std::string format_text(const std::vector<admin::GatewayInfo>& gateways);
 std::string format_text(const std::vector<admin::SnapshotInfo>& snapshots);
+std::string format_text(const std::vector<encryption::KeyInfo>& keys);
 std::string format_text(const admin::SloReport& report);
 // Returns a line of the PSK file that QEMU and libnbd read.
 std::string format_text(const proto::PoolCredential& credential);

@@ -7,6 +7,7 @@
 #include "client/snapshot/snapshot_tasks.h"
 #include "client/snapshot/striped_snapshot.h"
 #include "client/volume/striped_volume.h"
+#include "encryption/volume_key.h"
 #include "pool/state/retention.h"
 #include "runtime/parallel.h"
 #include "runtime/step_queue.h"
@@ -47,7 +48,8 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
       : gateway_(runtime, endpoint, std::move(options.budgets)),
         directory_(directory),
         request_timeout_(options.request_timeout),
-        requires_volume_id_(options.requires_volume_id) {
+        requires_volume_id_(options.requires_volume_id),
+        key_service_(options.key_service) {
     gateway_.stages = std::move(options.stages);
     gateway_.locate_server = std::bind_front(&ClusterCatalog::locate_server, this);
     tasks_.spawn(evict_unused_sessions());
@@ -62,7 +64,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
 
   Task<Result<std::shared_ptr<Volume>>> reopen_volume(ExportName name, uint64_t size_bytes) override {
     const VolumePtr known = get_known_volume(name, size_bytes);
-    if (known && !known->get_claim().get_record().is_retained()) co_return known;
+    if (known && !known->lacks_cipher() && !known->get_claim().get_record().is_retained()) co_return known;
     const Result<PoolFinder::Lookup> lookup = co_await find_volume(
         name, [&](const auto& found) { return has_size(found, name, size_bytes) && !found.volume->has_retention(); });
     if (!lookup.ok()) co_return lookup.status();
@@ -83,7 +85,9 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
       co_return absl::NotFoundError(
           fmt::format("volume '{}/{}' has no ready snapshot '{}'", name.pool_name, name.volume_name, snapshot_name));
     }
-    co_return std::make_shared<StripedSnapshot>(*std::move(volume), *lookup->volume, snapshot->snapshot_id());
+    auto opened = std::make_shared<StripedSnapshot>(*volume, *lookup->volume, snapshot->snapshot_id());
+    opened->set_cipher((*volume)->get_cipher());
+    co_return opened;
   }
 
   Task<Status> run_task(const proto::SnapshotTask& task) override {
@@ -229,6 +233,11 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     Result<VolumePtr> volume = co_await open_found_volume(name, lookup);
     if (!volume.ok()) co_return volume;
     FEDPOOL_CO_RETURN_IF_ERROR(pool::check_not_retained(name.pool_name, *lookup.volume));
+    if (!(*volume)->lacks_cipher()) co_return volume;
+    auto cipher = co_await encryption::open_cipher(gateway_.runtime, gateway_.endpoint, key_service_,
+                                                   lookup.pool->get_layout(), *lookup.volume, request_timeout_);
+    if (!cipher.ok()) co_return cipher.status();
+    if ((*volume)->lacks_cipher()) (*volume)->set_cipher(*std::move(cipher));
     co_return volume;
   }
 
@@ -252,6 +261,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     }
     const auto volume = std::make_shared<StripedVolume>(lookup.pool, VolumeId{lookup.volume->volume_id()},
                                                         *std::move(map), lookup.layout_revision, request_timeout_);
+    if (lookup.volume->has_key_check()) volume->require_cipher();
     volume->get_traffic().apply_layout(*lookup.volume);
     volume->get_claim().merge_record(writer);
     volume->set_attachment_listener([this, pool = lookup.pool, volume_id = volume->get_volume_id()](bool is_attached) {
@@ -286,6 +296,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
   directory::DirectoryClient& directory_;
   Duration request_timeout_;
   bool requires_volume_id_;
+  encryption::KeyService* key_service_;
   PoolFinder pools_{gateway_, directory_, request_timeout_};
   std::map<std::pair<std::string, std::string>, std::shared_ptr<StripedVolume>> volumes_;  // By pool and volume name.
   std::map<std::pair<std::string, std::string>, CachedKey> keys_;                          // By pool name and identity.

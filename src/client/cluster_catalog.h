@@ -4,6 +4,7 @@
 
 #include "client/volume.h"
 #include "directory/directory_client.h"
+#include "encryption/key_service.h"
 #include "pool/snapshots/task_runner.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
@@ -22,7 +23,8 @@ struct CatalogOptions {
   // clients that follow the manual use POOL/VOLUME. Turn it on where volume names are reused, and clients reconnect by
   // themselves (journal/deletion-and-names.md).
   bool requires_volume_id = false;
-  traffic::GatewayStages stages;  // Receives the stage times of each pool about once a second.
+  traffic::GatewayStages stages;                  // Receives the stage times of each pool about once a second.
+  encryption::KeyService* key_service = nullptr;  // Without it, no encrypted volume opens. Must outlive the catalog.
 };
 
 // Returns a gateway's access to the cluster's volumes. It becomes the frame handler of `endpoint`. The referenced

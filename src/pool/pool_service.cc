@@ -50,7 +50,7 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
                          proto::ReportMemberRequest, proto::MoveGrantRequest, proto::ReduceGrantsRequest,
                          proto::ResolveNamesRequest, proto::RelayTrafficRequest, proto::ReportQuorumReturnRequest,
                          proto::RecordPoolDeletionRequest, proto::SetVolumeRequest, proto::ReleaseVolumeRequest,
-                         proto::RestoreVolumeRequest>(
+                         proto::RestoreVolumeRequest, proto::RegisterKeyRequest, proto::ClassifyVolumesRequest>(
           server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
   registrations_.push_back(
       server.endpoint.serve<proto::ReportTrafficRequest>(std::bind_front(&PoolService::handle_report, this)));

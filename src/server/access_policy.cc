@@ -4,6 +4,7 @@
 #include "consensus/consensus.pb.h"
 #include "directory/directory.pb.h"
 #include "membership/gateway_access.h"
+#include "pool/keys.pb.h"
 #include "pool/snapshots/snapshots.pb.h"
 #include "pool/writers.pb.h"
 #include "replication/replication.pb.h"
@@ -22,14 +23,15 @@ bool is_one_of(uint32_t method_id) {
 bool is_gateway_method(uint32_t method_id) {
   const bool is_data_path =
       is_one_of<proto::FenceRequest, proto::TurnRequest, proto::SealRequest, proto::ExchangeConfigRequest,
-                proto::ReportTrafficRequest, proto::ChangeWriterRequest>(method_id);
+                proto::ReportTrafficRequest, proto::ChangeWriterRequest, proto::RegisterKeyRequest>(method_id);
   const bool is_lookup = is_one_of<proto::GetPoolLayoutRequest, proto::FindPoolRequest, proto::ListDirectoryRequest,
                                    proto::FindLeaderRequest, proto::GetClusterRecordRequest, proto::GetRacksRequest,
                                    proto::ListRackRequest>(method_id);
   const bool is_monitoring =
       is_one_of<proto::GetPoolStatusRequest, proto::RelayPoolStatusRequest, proto::ListPoolEventsRequest,
                 proto::GetDrainStatusRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest,
-                proto::GetUsageRequest, proto::GetStoredBytesRequest, proto::ListGatewaysRequest>(method_id);
+                proto::GetUsageRequest, proto::GetStoredBytesRequest, proto::ListGatewaysRequest,
+                proto::ClassifyVolumesRequest>(method_id);
   const bool is_task_runner = is_one_of<proto::PollTasksRequest, proto::FinishTaskRequest>(method_id);
   return is_data_path || is_task_runner || is_lookup || is_monitoring;
 }

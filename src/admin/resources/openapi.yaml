@@ -493,6 +493,20 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/keys:
+    get:
+      operationId: listKeys
+      summary: List the keys of this gateway's --key-command. Fails with 409 if it has none.
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/keys/prune:
+    post:
+      operationId: pruneKeys
+      summary: Destroy the keys of deleted volumes now, and list all keys.
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/gateways:
     get:
       operationId: listGateways
@@ -585,6 +599,20 @@ components:
     Age: {description: Whole seconds since the gateway asked the cluster for these values., schema: {type: integer}}
     Link: {description: "The next page, if there is one, with rel=next.", schema: {type: string}}
   responses:
+    Keys:
+      description: Success.
+      content:
+        application/json:
+          schema:
+            type: array
+            items:
+              type: object
+              required: [id, state, pool, reason]
+              properties:
+                id: {type: string, description: "The ID in the export name of the volume."}
+                state: {type: string, enum: [in_use, leftover, destroyed, unknown], description: "The volume of a leftover is deleted."}
+                pool: {type: string, nullable: true}
+                reason: {type: string, nullable: true, description: "Why the state is unknown, or a leftover was not destroyed."}
     DrainAssessment:
       description: The result of a dry run.
       content: {application/json: {schema: {$ref: "#/components/schemas/DrainAssessment"}}}
@@ -629,6 +657,7 @@ components:
           type: integer
           format: int64
           description: "At this use, expendable snapshots expire, or new ones are refused. Absent until it is set; the capacity is then the limit."
+        encrypt: {type: boolean, description: "Only for a new pool. Gateways then need --key-command. A response omits false."}
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
         labels: {$ref: "#/components/schemas/Labels"}

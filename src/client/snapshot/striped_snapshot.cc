@@ -57,8 +57,7 @@ Task<Result<BufferList>> StripedSnapshot::read_buffers(uint64_t offset, uint64_t
         co_await run_reader<Buffer>(piece.target.shard_index, piece.length,
                                     [&](SnapshotReader& reader) { return reader.read_blocks(piece.target.blocks); });
     if (!data.ok()) co_return data.status();
-    buffers[index] =
-        data->empty() ? Buffer::allocate_zeroed(piece.length) : data->get_slice(piece.first_byte, piece.length);
+    buffers[index] = piece.extract_bytes(*data, cipher_);
     co_return absl::OkStatus();
   };
   FEDPOOL_CO_RETURN_IF_ERROR(

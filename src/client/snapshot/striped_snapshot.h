@@ -15,6 +15,9 @@ class StripedSnapshot final : public Snapshot {
   // `layout` must have a READY snapshot with `snapshot_id`.
   StripedSnapshot(std::shared_ptr<StripedVolume> volume, const proto::VolumeLayout& layout, uint64_t snapshot_id);
 
+  // Without the volume's cipher, reads return the blocks as they are stored.
+  void set_cipher(const encryption::BlockCipher* cipher) { cipher_ = cipher; }
+
   [[nodiscard]] std::string get_unique_id() const override { return volume_->get_unique_id(); }
   void add_connection() override { pool_.get_reporter().add_connection(volume_->get_volume_id()); }
   void remove_connection() override { pool_.get_reporter().remove_connection(volume_->get_volume_id()); }
@@ -45,6 +48,7 @@ class StripedSnapshot final : public Snapshot {
   std::shared_ptr<StripedVolume> volume_;
   PoolSession& pool_ = volume_->get_pool();
   uint64_t snapshot_id_;
+  const encryption::BlockCipher* cipher_ = nullptr;
   std::vector<SnapshotName> earlier_snapshots_;
   std::map<uint64_t, uint64_t> sizes_;            // In bytes, by snapshot_id. Of this snapshot and the earlier ones.
   std::map<uint32_t, KnownControlPtr> controls_;  // By shard index.

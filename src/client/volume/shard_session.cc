@@ -165,6 +165,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
+  if (write.cipher != nullptr && !write.is_partial())
+    write.data = write.cipher->encrypt_blocks(get_shard_index(), write.blocks.begin, write.data);
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
   PendingWrite pending{.origin = origin, .version = sent.version, .blocks = write.blocks};
@@ -435,8 +437,9 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
     if (!contents.ok()) co_return contents.status();
     replication::copy_blocks(contents->data, data, edge.begin - blocks.begin);
   }
+  if (write.cipher != nullptr) data = write.cipher->decrypt_blocks(get_shard_index(), blocks.begin, data);
   std::copy(write.data.begin(), write.data.end(), data.data() + write.first_byte);
-  co_return data;
+  co_return write.cipher != nullptr ? write.cipher->encrypt_blocks(get_shard_index(), blocks.begin, data) : data;
 }
 
 Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number,

@@ -7,6 +7,7 @@
 #include "client/volume/range_lock.h"
 #include "client/volume/recent_writers.h"
 #include "client/volume/write_throttle.h"
+#include "encryption/block_cipher.h"
 #include "runtime/mutex.h"
 
 namespace fedpool::client {
@@ -17,6 +18,7 @@ struct ShardWrite {
   // The new bytes, from `first_byte` within the first block to any byte of the last. Empty: zeros for all of `blocks`.
   Buffer data;
   uint64_t first_byte = 0;
+  const encryption::BlockCipher* cipher = nullptr;  // If set, `data` is plaintext, and the stored blocks are not.
 
   [[nodiscard]] bool is_partial() const { return !data.empty() && data.size() != blocks.size() * kBlockBytes; }
 };
@@ -98,6 +100,7 @@ class ShardSession {
   Task<Status> wait_for_write_quorum(TimePoint deadline);
   [[nodiscard]] ScopedIncrement count_sent_write();
   Task<Status> wait_for_throttle(TimePoint deadline);
+  [[nodiscard]] uint32_t get_shard_index() const { return locator_.get_route()->get_config().shard_index(); }
   [[nodiscard]] bool lacks_claim() const;
   [[nodiscard]] bool lacks_snapshot_space() const;
   // Returns, in FIFO order, once the allowances have grown or a snapshot is gone. Fails with kResourceExhausted.

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/byte_queue.h"
+#include "base/check.h"
 #include "runtime/parallel.h"
 #include "runtime/scoped_increment.h"
 
@@ -28,6 +29,12 @@ Result<Buffer> join_buffers(Result<BufferList> buffers, uint64_t length) {
   ByteQueue bytes;
   for (Buffer& buffer : *buffers) bytes.push(std::move(buffer));
   return bytes.take_bytes(length);
+}
+
+Buffer StripedVolume::Piece::extract_bytes(const Buffer& data, const encryption::BlockCipher* cipher) const {
+  if (data.empty()) return Buffer::allocate_zeroed(length);
+  if (cipher == nullptr) return data.get_slice(first_byte, length);
+  return cipher->decrypt_blocks(target.shard_index, target.blocks.begin, data).get_slice(first_byte, length);
 }
 
 void StripedVolume::grow_map(VolumeMap map) {
@@ -102,8 +109,8 @@ Task<Status> StripedVolume::read_piece(VolumeRequest& request, Piece piece, Buff
   if (!contents.ok()) co_return contents.status();
   // The read may have needed the fence that reports the retention.
   if (get_claim().get_record().is_retained()) co_return absl::NotFoundError("the volume is deleted and retained");
-  output = contents->data.empty() ? Buffer::allocate_zeroed(piece.length)
-                                  : contents->data.get_slice(piece.first_byte, piece.length);
+  FEDPOOL_CHECK(!lacks_cipher(), "volume_id={} is read without its key", to_number(volume_id_));
+  output = piece.extract_bytes(contents->data, get_cipher());
   co_return absl::OkStatus();
 }
 
@@ -114,6 +121,8 @@ Task<Status> StripedVolume::write_piece(VolumeRequest& request, uint32_t shard_i
   FEDPOOL_CO_RETURN_IF_ERROR(admission.get_status());
   pool_->get_reporter().record_shard_units(shard_index, count_io_units(write.data.size()));
   ShardSession& session = admission.get_session();
+  FEDPOOL_CHECK(!lacks_cipher(), "volume_id={} is written without its key", to_number(volume_id_));
+  write.cipher = get_cipher();
   Task<Status> operation = write.data.empty()
                                ? session.write_zeroes(write.blocks, admission.get_options(), *request.origin)
                                : session.write_blocks(std::move(write), admission.get_options(), *request.origin);

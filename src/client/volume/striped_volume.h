@@ -32,6 +32,12 @@ class StripedVolume final : public Volume, public MapHolder {
   traffic::VolumeTraffic& get_traffic() { return traffic_; }
   traffic::TrafficReporter& get_reporter() { return pool_->get_reporter(); }
   WriterClaim& get_claim() { return sessions_.get_claim(); }
+  // An encrypted volume serves tasks without its cipher, but no tenant.
+  void require_cipher() { is_encrypted_ = true; }
+  [[nodiscard]] bool lacks_cipher() const { return is_encrypted_ && !cipher_; }
+  // Requires lacks_cipher().
+  void set_cipher(std::unique_ptr<encryption::BlockCipher> cipher) { cipher_ = std::move(cipher); }
+  [[nodiscard]] const encryption::BlockCipher* get_cipher() const { return cipher_.get(); }
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);
   bool verify_map(const proto::PoolLayout& layout, uint64_t rebuild_revision, bool has_new_locators) override;
@@ -62,6 +68,9 @@ class StripedVolume final : public Volume, public MapHolder {
     uint64_t first_byte;      // Of the piece within its first block.
     uint64_t length;
     double io_units;
+
+    // Returns the piece's bytes, given the data of its blocks, which is empty for zeros. `cipher` may be null.
+    [[nodiscard]] Buffer extract_bytes(const Buffer& data, const encryption::BlockCipher* cipher) const;
   };
 
   // The bytes of a request, divided at the multiples of `piece_bytes`.
@@ -111,6 +120,8 @@ class StripedVolume final : public Volume, public MapHolder {
   VolumeMap map_;
   uint64_t layout_revision_;  // The map was valid in this revision.
   bool is_map_lost_ = false;
+  bool is_encrypted_ = false;
+  std::unique_ptr<encryption::BlockCipher> cipher_;
   size_t connection_count_ = 0;
   std::function<void(bool)> attachment_listener_;
   size_t request_count_ = 0;  // In progress.

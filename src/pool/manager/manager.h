@@ -4,6 +4,7 @@
 
 #include "base/task_scope.h"
 #include "base/throttle.h"
+#include "pool/keys.pb.h"
 #include "pool/manager/auction_runner.h"
 #include "pool/manager/capacity_admission.h"
 #include "pool/manager/change_confirmation.h"
@@ -70,6 +71,8 @@ class Manager {
   ResponseTask<proto::ReduceGrantsRequest> handle_request(proto::ReduceGrantsRequest request);
   ResponseTask<proto::ChangeWriterRequest> handle_request(proto::ChangeWriterRequest request);
   ResponseTask<proto::ReleaseVolumeRequest> handle_request(proto::ReleaseVolumeRequest request);
+  ResponseTask<proto::RegisterKeyRequest> handle_request(proto::RegisterKeyRequest request);
+  ResponseTask<proto::ClassifyVolumesRequest> handle_request(proto::ClassifyVolumesRequest request);
   template <SnapshotRequest Request>
   ResponseTask<Request> handle_request(Request request) {
     if (!snapshots_) co_return absl::UnimplementedError("snapshots are not implemented in this version of fedpool");

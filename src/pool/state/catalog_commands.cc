@@ -329,6 +329,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   proto::VolumeLayout volume;
   volume.set_volume_id(header.next_volume_id());
   volume.set_name(request.name());
+  if (header.target().is_encrypted()) volume.set_key_check(0);
   FEDPOOL_RETURN_IF_ERROR(apply_settings(state, volume, request.settings()));
   volume.set_stripe_blocks(
       choose_stripe_bytes(*size_bytes, header.target().capacity_bytes(), count_planned_shards(state.get_plan())) /

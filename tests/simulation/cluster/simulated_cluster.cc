@@ -31,6 +31,7 @@ proto::PoolTarget PoolOptions::to_target() const {
   target.set_iops(iops);
   target.set_p99_us(p99 / 1us);
   target.set_copies(copy_count);
+  target.set_is_encrypted(is_encrypted);
   target.set_write_percent(write_percent);
   target.set_request_bytes(shaper::encode_request_bytes(request_bytes));
   return target;
@@ -124,7 +125,7 @@ SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
 SimulatedGateway& SimulatedCluster::add_gateway() {
   gateways_
       .emplace_back(simulation_, fmt::format("gateway-{}", gateways_.size()), secret_, join_addresses_,
-                    get_link_options(fmt::format("rack-{}", gateways_.size())))
+                    get_link_options(fmt::format("rack-{}", gateways_.size())), keys_)
       .start();
   return gateways_.back();
 }

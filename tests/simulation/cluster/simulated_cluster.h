@@ -4,6 +4,7 @@
 
 #include "admin/admin_client.h"
 #include "simulation/cluster/log_monitor.h"
+#include "simulation/cluster/memory_key_service.h"
 #include "simulation/cluster/simulated_gateway.h"
 #include "simulation/cluster/simulated_server.h"
 
@@ -35,6 +36,7 @@ struct PoolOptions {
   // The size of the volume kDefaultVolumeName. By default the whole capacity; 0 creates no volume.
   std::optional<uint64_t> volume_bytes;
   uint64_t request_bytes = kIoUnitBytes;
+  bool is_encrypted = false;
 
   [[nodiscard]] proto::PoolTarget to_target() const;
 };
@@ -78,6 +80,8 @@ class SimulatedCluster {
   std::deque<SimulatedServer>& get_servers() { return servers_; }
   SimulatedServer& get_server(const std::string& name) { return *server_by_name_.at(name); }
   SimulatedServer* find_server(const std::string& name);
+  // Of all gateways.
+  MemoryKeyService& get_keys() { return keys_; }
   std::deque<SimulatedGateway>& get_gateways() { return gateways_; }
   std::vector<SimulatedServer*> list_rack_servers(std::string_view rack);
   PartitionId isolate_rack(std::string_view rack);
@@ -124,6 +128,7 @@ class SimulatedCluster {
   LogMonitor log_monitor_;
   std::deque<SimulatedServer> servers_;
   absl::flat_hash_map<std::string, SimulatedServer*> server_by_name_;
+  MemoryKeyService keys_;
   std::deque<SimulatedGateway> gateways_;
   consensus::GroupId directory_group_id_{};
   std::map<PoolId, std::string> pool_names_;

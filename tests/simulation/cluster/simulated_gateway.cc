@@ -5,10 +5,12 @@
 namespace fedpool::simulation {
 
 SimulatedGateway::SimulatedGateway(Simulation& simulation, std::string name, rpc::ClusterSecret secret,
-                                   std::vector<Address> join_addresses, rpc::LinkOptions link)
+                                   std::vector<Address> join_addresses, rpc::LinkOptions link,
+                                   encryption::KeyService& keys)
     : process_(simulation.add_process(std::move(name))),
       secret_(std::move(secret)),
       link_(std::move(link)),
+      keys_(keys),
       join_addresses_(std::move(join_addresses)) {}
 
 void SimulatedGateway::start() {
@@ -20,7 +22,7 @@ void SimulatedGateway::start() {
           .value();
   join_addresses_ = next_join_addresses_;
   directory_.emplace(process_, *endpoint_, join_addresses_);
-  catalog_ = client::make_volume_catalog(process_, *endpoint_, *directory_, {.stages = stages_});
+  catalog_ = client::make_volume_catalog(process_, *endpoint_, *directory_, {.stages = stages_, .key_service = &keys_});
   if (nbd_options_) start_front_ends(*nbd_options_);
   if (start_callback_) start_callback_();
 }

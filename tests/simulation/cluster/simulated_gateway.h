@@ -4,6 +4,7 @@
 
 #include "client/volume.h"
 #include "directory/directory_client.h"
+#include "encryption/key_service.h"
 #include "nbd/server.h"
 #include "rpc/endpoint_factory.h"
 #include "simulation/cluster/vhost_connection.h"
@@ -22,7 +23,7 @@ struct TenantConnection final : client::RequestOrigin {
 class SimulatedGateway {
  public:
   SimulatedGateway(Simulation& simulation, std::string name, rpc::ClusterSecret secret,
-                   std::vector<Address> join_addresses, rpc::LinkOptions link = {});
+                   std::vector<Address> join_addresses, rpc::LinkOptions link, encryption::KeyService& keys);
 
   void start();
   // Calls `callback` now, and after each later start().
@@ -66,6 +67,7 @@ class SimulatedGateway {
   SimulatedProcess& process_;
   rpc::ClusterSecret secret_;
   rpc::LinkOptions link_;
+  encryption::KeyService& keys_;
   std::vector<Address> join_addresses_;
   std::vector<Address> next_join_addresses_ = join_addresses_;
   std::function<void()> start_callback_;

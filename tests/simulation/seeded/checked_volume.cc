@@ -54,12 +54,6 @@ int64_t find_disappearance_time(const std::vector<HistoryOperation>& history, co
   return time;
 }
 
-bool has_sector_value(const StoredWrite& write, uint64_t block, uint64_t sector_in_block, uint64_t value) {
-  if (!write.blocks.overlaps({block, block + 1})) return false;
-  if (write.sector_values.empty()) return value == 0;
-  return write.sector_values[(block - write.blocks.begin) * kSectorsPerBlock + sector_in_block] == value;
-}
-
 class DirectConnection final : public BlockConnection {
  public:
   DirectConnection(client::Volume& volume, const client::RequestOrigin& origin) : volume_(volume), origin_(origin) {}
@@ -118,7 +112,25 @@ CheckedVolume::CheckedVolume(RunContext& context, PoolId pool_id, const std::str
       pool_id_(pool_id),
       layout_(*std::ranges::find(context.control_plane.get_layouts().at(pool_id).volumes(), volume_name,
                                  &proto::VolumeLayout::name)),
-      map_(client::VolumeMap::create(layout_).value()) {}
+      map_(client::VolumeMap::create(layout_).value()) {
+  if (!layout_.has_key_check()) return;
+  // The first attachment creates the key.
+  SimulatedGateway& gateway = context.choose_gateway();
+  std::ignore = context.cluster.run_task(gateway.get_open_volume(context.pools.at(pool_id).name, volume_name)).value();
+  const std::string key_id = make_unique_volume_id(pool_id, VolumeId{layout_.volume_id()});
+  cipher_.emplace(key_id, context.cluster.get_keys().secrets.at(key_id));
+}
+
+bool CheckedVolume::has_sector_value(const StoredWrite& write, uint32_t shard_index, uint64_t block,
+                                     uint64_t sector_in_block, uint64_t value) const {
+  if (!write.blocks.overlaps({block, block + 1})) return false;
+  if (write.sector_values.empty()) return value == 0;
+  const uint64_t index = block - write.blocks.begin;
+  if (!cipher_) return write.sector_values[index * kSectorsPerBlock + sector_in_block] == value;
+  const Buffer data =
+      cipher_->decrypt_blocks(shard_index, block, write.ciphertext.get_slice(index * kBlockBytes, kBlockBytes));
+  return SectorCodec::peek_value(data.data() + context_.codec.get_offset(sector_in_block)) == value;
+}
 
 Task<Status> CheckedVolume::run_request(SimulatedGateway& gateway, TenantRequest request) {
   const auto volume = co_await gateway.get_open_volume(context_.pools.at(pool_id_).name, get_name());
@@ -423,7 +435,7 @@ CheckedVolume::Holders CheckedVolume::find_holders(const HistoryOperation& write
     for (auto stored = writes.rbegin();
          stored != writes.rend() && to_history_time(stored->completion_time) >= write.start_time; ++stored) {
       if (stored->completion_time > time || stored->object_id.volume_id != VolumeId{layout_.volume_id()} ||
-          !has_sector_value(*stored, blocks.begin, sector % kSectorsPerBlock, write.values.front())) {
+          !has_sector_value(*stored, shard_index, blocks.begin, sector % kSectorsPerBlock, write.values.front())) {
         continue;
       }
       const replication::ShardQuorum* quorum = context_.control_plane.find_config(

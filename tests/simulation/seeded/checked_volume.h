@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/volume/volume_map.h"
+#include "encryption/block_cipher.h"
 #include "simulation/history/closed_connections.h"
 #include "simulation/seeded/run_context.h"
 
@@ -80,6 +81,8 @@ class CheckedVolume {
   void forget_rolled_back_reads(const Rollback& rollback);
   void reopen_failed_writes(const Rollback& rollback);
   [[nodiscard]] bool has_lost_seal(const Rollback& rollback, const HistoryOperation& write, Version version) const;
+  [[nodiscard]] bool has_sector_value(const StoredWrite& write, uint32_t shard_index, uint64_t block,
+                                      uint64_t sector_in_block, uint64_t value) const;
   // Returns where the value that `write` gives `sector` was durable at `time`.
   [[nodiscard]] Holders find_holders(const HistoryOperation& write, uint64_t sector, TimePoint time) const;
 
@@ -87,6 +90,7 @@ class CheckedVolume {
   PoolId pool_id_;
   proto::VolumeLayout layout_;
   client::VolumeMap map_;
+  std::optional<encryption::BlockCipher> cipher_;
   TenantConnection origin_;
   std::deque<ConnectionRecord> connections_;
   std::vector<TimePoint> start_times_{TimePoint()};  // By value.

@@ -49,6 +49,7 @@ class DurabilityMonitor::RecordingStore final : public ForwardingStore {
       : ForwardingStore(store),
         simulation_(simulation),
         codec_(monitor.codec_),
+        keeps_ciphertext_(monitor.keeps_ciphertext_),
         discard_observer_(monitor.discard_observer_),
         disk_(disk) {}
 
@@ -58,6 +59,7 @@ class DurabilityMonitor::RecordingStore final : public ForwardingStore {
     for (uint64_t sector = 0; codec_.get_offset(sector) < write.data.size(); ++sector) {
       record.sector_values.push_back(SectorCodec::peek_value(write.data.data() + codec_.get_offset(sector)));
     }
+    if (keeps_ciphertext_ && !write.data.empty()) record.ciphertext = Buffer::copy_from(write.data);
     FEDPOOL_CO_RETURN_IF_ERROR(co_await store_.write_blocks(std::move(write)));
     log_debug("stored grant_id={:016x} blocks [{}, {}) version {:x}.{}: {}", to_number(record.object_id.grant_id),
               record.blocks.begin, record.blocks.end, record.version.epoch, record.version.sequence,
@@ -108,6 +110,7 @@ class DurabilityMonitor::RecordingStore final : public ForwardingStore {
 
   const Simulation& simulation_;
   const SectorCodec& codec_;
+  bool keeps_ciphertext_;
   const DiscardObserver& discard_observer_;
   Disk& disk_;
 };

@@ -20,6 +20,7 @@ struct StoredWrite {
   std::vector<uint32_t> sector_values;  // Empty for zeros.
   TimePoint completion_time;            // On the clock of the Simulation.
   std::string rack;
+  Buffer ciphertext;  // The data, if the run has encrypted pools.
 };
 
 // A seal that a store has reported as durable.
@@ -52,7 +53,8 @@ class DurabilityMonitor {
   using DiscardObserver =
       std::function<void(const std::string& server_name, store::ObjectId, const std::vector<StoredCopy>&)>;
 
-  explicit DurabilityMonitor(const SectorCodec& codec) : codec_(codec) {}
+  DurabilityMonitor(const SectorCodec& codec, bool keeps_ciphertext)
+      : codec_(codec), keeps_ciphertext_(keeps_ciphertext) {}
 
   // The monitor must outlive the server.
   void attach_server(server::ServerOptions& options);
@@ -116,6 +118,7 @@ class DurabilityMonitor {
   static void check_recovered_copies(Disk& disk, const StoredCopies& recovered);
 
   const SectorCodec& codec_;
+  bool keeps_ciphertext_;
   std::map<std::string, Disk> disks_;
   std::vector<LostCopies> lost_copies_;
   DiscardObserver discard_observer_;

@@ -127,6 +127,7 @@ int main(int argument_count, char** arguments) {
                                                                {"log_devices", kLogDevices},
                                                                {"snapshots", kSnapshots},
                                                                {"exclusive", kExclusive},
+                                                               {"encryption", kEncryption},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};

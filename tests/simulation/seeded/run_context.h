@@ -43,7 +43,7 @@ struct RunContext {
   const Scenario scenario;
   Random random;
   const SectorCodec codec{random};
-  DurabilityMonitor durability{codec};
+  DurabilityMonitor durability{codec, scenario.pools[0].is_encrypted};
   SimulatedCluster cluster;
   Simulation& simulation = cluster.get_simulation();
   ControlPlaneMonitor control_plane{cluster};

@@ -161,6 +161,10 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       plan_second_volume(scenario, random);
       scenario.has_snapshots = true;
       return;
+    case Focus::kEncryption:
+      apply_focus(scenario, Focus::kSnapshots, random);
+      for (PoolOptions& pool : scenario.pools) pool.is_encrypted = true;
+      return;
     case Focus::kExclusive:
       plan_second_volume(scenario, random);
       scenario.has_exclusive_volume = true;
@@ -404,6 +408,7 @@ std::string describe_scenario(const Scenario& scenario) {
   if (scenario.cluster.declared_link_bytes_per_second > 0) text += " link_rate";
   if (scenario.has_snapshots) text += " snapshots";
   if (scenario.has_exclusive_volume) text += " exclusive";
+  if (scenario.pools[0].is_encrypted) text += " encrypted";
   if (scenario.has_front_ends) text += " front_ends";
   if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;

@@ -49,6 +49,7 @@ enum class Focus {
   kLogDevices,      // Every server has a log device, which disk faults hit by itself too.
   kSnapshots,       // Snapshots of two volumes are created, read and deleted, in a scenario of another focus.
   kExclusive,       // Gateways compete for an exclusive volume, in a scenario of another focus.
+  kEncryption,      // As kSnapshots, in encrypted pools.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.

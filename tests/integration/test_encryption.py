@@ -109,6 +109,12 @@ def test_unaligned_writes_trims_snapshots_and_changed_blocks(fleet: Fleet) -> No
             image[offset : offset + length] = data
             start = max(offset - 5000, 0)
             assert handle.pread(offset + length - start, start) == image[start : offset + length]
+        # The gateway merges queued writes of one block.
+        for offset in range(0, 16 * BLOCK_BYTES, 512):
+            image[offset : offset + 512] = data = generator.randbytes(512)
+            handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(data)), offset)
+        while handle.aio_in_flight() > 0:
+            handle.poll(-1)
         fleet.cli.run("snapshot", "create", "db/disk@first")
         first_image = bytes(image)
         handle.pwrite(MARKER, MIB + 7)

@@ -139,6 +139,25 @@ def check_retention_operations(api: ApiClient) -> None:
     assert "retention" not in api.send_request("GET", path)
 
 
+def check_key_operations(api: ApiClient, cluster: LocalCluster) -> None:
+    api.send_request("GET", "keys", expected_status=409)
+    api.send_request("PUT", "pools/secret", TARGET | {"encrypt": 1}, expected_status=400)
+    api.send_request("PUT", "pools/secret", TARGET | {"encrypt": True}, expected_status=201)
+    assert api.send_request("GET", "pools/secret")["target"]["encrypt"] is True
+    api.send_request("PATCH", "pools/secret", {"encrypt": False}, expected_status=400)
+    api.send_request("DELETE", "pools/secret", expected_status=204)
+    with reserve_ports(1) as port, ExitStack() as stack:
+        log_path = cluster.directory / "keys.log"
+        # The program `echo` lists one key, whose ID is "list".
+        flags = [f"--http-listen=127.0.0.1:{port}", "--key-command=/bin/echo"]
+        stack.callback(stack.enter_context(cluster.cli.start_process(log_path, "gateway", "run", *flags)).kill)
+        wait_until(lambda: "serving the dashboard" in log_path.read_text(), "the gateway")
+        stack.callback(setattr, api, "connection", api.connection)
+        api.connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
+        assert [(key["id"], key["state"]) for key in api.send_request("GET", "keys")] == [("list", "unknown")]
+        assert api.send_request("POST", "keys/prune") == api.send_request("GET", "keys")
+
+
 def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> None:
     assert api.send_request("PUT", "cluster") == {"outcome": "already_exists"}
     assert api.send_request("DELETE", "gateways/host-1/credential") == {"closed_link_count": 0, "silent_servers": []}
@@ -192,6 +211,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     check_snapshot_operations(api)
     check_exclusive_operations(api)
     check_retention_operations(api)
+    check_key_operations(api, cluster)
     api.send_request("DELETE", "pools/db/volumes/disk", expected_status=204)
     assert api.send_request("PATCH", "pools/db?dry_run=true", {"iops": 500, "labels": {"a": "1"}})["iops"] == 500
     api.send_request("PATCH", "pools/db?dry_run=true", {"copies": 5}, expected_status=409)

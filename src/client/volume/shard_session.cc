@@ -166,8 +166,6 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
-  if (write.cipher != nullptr && !write.is_partial())
-    write.data = write.cipher->encrypt_blocks(get_shard_index(), write.blocks.begin, write.data);
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
   MergeableWrite mergeable(write.data, write.first_byte, sent);
@@ -262,6 +260,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
                   sent.blocks.end, sent.data.size());
     const RangeLock::MergeableWrites merged_writes = lock->list_mergeable_writes();
     for (const MergeableWrite* merged : merged_writes) merged->copy_bytes(sent.data);
+    if (write.cipher != nullptr)
+      sent.data = write.cipher->encrypt_blocks(get_shard_index(), sent.blocks.begin,
+                                               write.is_partial() ? sent.data : write.data);
     attempt.reset();
     attempt_ownership = admission->ownership;
     sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
@@ -446,7 +447,7 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
   }
   if (write.cipher != nullptr) data = write.cipher->decrypt_blocks(get_shard_index(), blocks.begin, data);
   std::copy(write.data.begin(), write.data.end(), data.data() + write.first_byte);
-  co_return write.cipher != nullptr ? write.cipher->encrypt_blocks(get_shard_index(), blocks.begin, data) : data;
+  co_return data;
 }
 
 Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number,

@@ -148,7 +148,10 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
   co_return response;
 }
 
-// For admin_client_snapshots.cc.
+// For admin_client_clones.cc and admin_client_snapshots.cc.
+template Task<Result<proto::FlattenVolumeRequest::Response>> AdminClient::call_manager(std::string,
+                                                                                       proto::FlattenVolumeRequest,
+                                                                                       std::string*);
 template Task<Result<proto::CreateSnapshotRequest::Response>> AdminClient::call_manager(std::string,
                                                                                         proto::CreateSnapshotRequest,
                                                                                         std::string*);
@@ -351,8 +354,10 @@ Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::s
 
 Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, std::string volume_name,
                                                        uint64_t size_bytes, std::string* warning,
-                                                       proto::VolumeSettings settings) {
+                                                       proto::VolumeSettings settings,
+                                                       std::optional<proto::VolumeSource> source) {
   proto::CreateVolumeRequest request;
+  if (source) *request.mutable_source() = *source;
   *request.mutable_settings() = settings;
   request.set_name(volume_name);
   request.set_size_bytes(size_bytes);
@@ -362,6 +367,13 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
   if (!absl::IsAlreadyExists(status)) co_return status;
   const Result<VolumeInfo> volume = co_await get_volume(pool_name, volume_name);
   if (!volume.ok()) co_return status;
+  if (const proto::VolumeSource existing = volume->source.value_or(proto::VolumeSource());
+      existing.snapshot_id() != request.source().snapshot_id() ||
+      existing.volume_name() != request.source().volume_name()) {
+    co_return absl::AlreadyExistsError(
+        fmt::format("volume '{}/{}' already exists, and is {}", pool_name, volume_name,
+                    volume->source ? "a clone of " + format_source_name(*volume) : "no clone"));
+  }
   if ((settings.has_max_iops() && settings.max_iops() != volume->max_iops) ||
       (settings.has_max_bandwidth() && settings.max_bandwidth() != volume->max_bandwidth)) {
     co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with {}", pool_name, volume_name,

@@ -39,6 +39,7 @@ struct VolumeInfo {
   uint64_t max_bandwidth = 0;
   pool::LabelList labels;
   std::optional<proto::ExclusiveState> exclusive;
+  std::optional<proto::VolumeSource> source;
 
   // By pool name and volume name.
   bool operator<(const VolumeInfo& other) const {
@@ -50,11 +51,20 @@ struct VolumeInfo {
 VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
   const ExportName name{pool.name(), volume.name(),
                         make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
-  return {pool.name(),         volume.name(),
-          volume.size_bytes(), name.to_string(),
-          volume.max_iops(),   volume.max_bandwidth(),
-          volume.labels(),     volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt};
+  return {pool.name(),
+          volume.name(),
+          volume.size_bytes(),
+          name.to_string(),
+          volume.max_iops(),
+          volume.max_bandwidth(),
+          volume.labels(),
+          volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt,
+          volume.has_source() ? std::optional(volume.source()) : std::nullopt};
 }
+
+// Both require a clone. The name is POOL/VOLUME@NAME.
+std::string format_source_name(const VolumeInfo& volume);
+std::string format_source_state(const VolumeInfo& volume);
 
 struct VolumeUsage {
   VolumeInfo volume;
@@ -220,9 +230,21 @@ class AdminClient {
   // Covers the last `duration`, and more if a recorded period spans its start.
   Task<Result<SloReport>> get_slo_report(std::string pool_name, Duration duration);
 
-  // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size or limit.
+  // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size, limit or
+  // source. `source` is as in the CreateVolumeRequest.
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
-                                            std::string* warning = nullptr, proto::VolumeSettings settings = {});
+                                            std::string* warning = nullptr, proto::VolumeSettings settings = {},
+                                            std::optional<proto::VolumeSource> source = std::nullopt);
+  // As create_volume(), with the contents of `snapshot_name`, and by default its size. Returns the size.
+  Task<Result<std::pair<CreateOutcome, uint64_t>>> clone_volume(ExportName snapshot_name, std::string pool_name,
+                                                                std::string volume_name,
+                                                                std::optional<uint64_t> size_bytes = std::nullopt,
+                                                                std::string* warning = nullptr,
+                                                                proto::VolumeSettings settings = {});
+  // Starts to copy what a clone inherits. With `waits`, returns once that is complete, and outlasts any outage.
+  // `volume_name` may end with "/ID".
+  Task<Status> flatten_volume(std::string pool_name, std::string volume_name, bool waits = false,
+                              std::string* warning = nullptr);
   // In the next five methods, `volume_name` may end with "/ID", as an ExportName does.
   // See proto::ReleaseVolumeRequest.
   Task<Status> release_volume(std::string pool_name, std::string volume_name, std::string gateway_name,

@@ -275,6 +275,20 @@ ExportName get_snapshot_name(const ApiCall& call) {
   return {.pool_name = call.names[0], .volume_name = call.names[1], .snapshot_name = call.names[2]};
 }
 
+Reply clone_volume(const ApiCall& call) {
+  const auto size_bytes =
+      call.fields.contains("size_bytes") ? std::optional(call.fields.at("size_bytes")) : std::nullopt;
+  const auto creation = co_await call.admin.clone_volume(get_snapshot_name(call), call.names[0], call.names[3],
+                                                         size_bytes, call.warning, get_volume_settings(call));
+  if (!creation.ok()) co_return creation.status();
+  co_return make_creation_response(creation->first);
+}
+
+Reply flatten_volume(const ApiCall& call) {
+  co_return make_response(
+      co_await call.admin.flatten_volume(call.names[0], call.names[1], /*waits=*/false, call.warning));
+}
+
 Reply list_snapshots(const ApiCall& call) {
   const std::string volume_name = call.names.size() > 1 ? call.names[1] : "";
   co_return make_response(co_await call.admin.list_snapshots(call.names[0], volume_name));
@@ -426,6 +440,12 @@ std::span<const ApiRoute> get_api_routes() {
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}", delete_snapshot},
       {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/hold", set_snapshot_hold<true>},
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/hold", set_snapshot_hold<false>},
+      {"PUT",
+       "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/clones/{clone}",
+       clone_volume,
+       {},
+       {"size_bytes", "max_iops", "max_bandwidth", "labels", "exclusive"}},
+      {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/flatten", flatten_volume},
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},
       {"DELETE", "/api/v1/pools/{pool}/credentials/{label}", revoke_credential},

@@ -205,6 +205,10 @@ Json make_json(const VolumeInfo& volume) {
                               {"size_bytes", volume.size_bytes}},
                              volume.max_iops, volume.max_bandwidth);
   if (!volume.labels.empty()) document["labels"] = make_json(volume.labels);
+  if (volume.source) {
+    document["source"] = format_source_name(volume);
+    document["source_state"] = format_source_state(volume);
+  }
   if (const auto& exclusive = volume.exclusive) {
     document["exclusive"] = true;
     document["holder"] = exclusive->holder().empty() ? Json() : Json(exclusive->holder());

@@ -73,7 +73,8 @@ CommandGroup make_snapshot_commands() {
             .run = run_in_session<list_snapshots>},
            {.name = "delete",
             .summary = "Delete a snapshot",
-            .details = "This cannot be undone. Its space is freed in the background, and its readers get errors.",
+            .details = "This cannot be undone. Its space is freed in the background, and its readers get errors. "
+                       "Refused while it is held, or a clone needs it.",
             .parameters = {name},
             .run = run_in_session<delete_snapshot>},
            {.name = "hold",

@@ -370,6 +370,10 @@ std::string format_text(const admin::VolumeDetails& details) {
   summary.add_row({"Volume", details.volume.pool_name + "/" + details.volume.volume_name});
   summary.add_row({"Size", format_size(details.volume.size_bytes)});
   add_limit_row(summary, details.volume.max_iops, details.volume.max_bandwidth);
+  if (details.volume.source) {
+    summary.add_row({"Clone of", fmt::format("{} ({})", admin::format_source_name(details.volume),
+                                             admin::format_source_state(details.volume))});
+  }
   if (const auto& exclusive = details.volume.exclusive) {
     summary.add_row({"Exclusive", exclusive->holder().empty() ? "no holder" : "held by " + exclusive->holder()});
     if (!exclusive->released_gateways().empty())

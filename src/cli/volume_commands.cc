@@ -9,6 +9,7 @@ namespace fedpool::cli {
 namespace {
 
 constexpr const char* kVolumeArgument = "POOL/VOLUME";
+constexpr const char* kSnapshotArgument = "POOL/VOLUME@NAME";
 
 Task<> print_export_name(const Session& session, const std::vector<std::string>& names) {
   const Result<admin::VolumeInfo> volume = co_await session.admin.get_volume(names[0], names[1]);
@@ -32,6 +33,28 @@ Task<Status> create_volume(Session session) {
   print_line("Volume {}/{} {}: {}", names[0], names[1], describe_outcome(*outcome), format_size(size_bytes));
   co_await print_export_name(session, names);
   co_return absl::OkStatus();
+}
+
+Task<Status> clone_volume(Session session) {
+  const Arguments& arguments = session.arguments;
+  const ExportName source = ExportName::parse_snapshot(arguments.get_text(kSnapshotArgument)).value();
+  const std::vector<std::string> names = arguments.get_items(kVolumeArgument);
+  const auto size_bytes = arguments.contains("--size") ? std::optional(arguments.get_number("--size")) : std::nullopt;
+  const auto creation =
+      co_await session.admin.clone_volume(source, names[0], names[1], size_bytes, nullptr, get_settings(arguments));
+  FEDPOOL_CO_RETURN_IF_ERROR(creation.status());
+  print_line("Volume {}/{} {}: {}, a clone of {}", names[0], names[1], describe_outcome(creation->first),
+             format_size(creation->second), source.to_short_string());
+  co_await print_export_name(session, names);
+  co_return absl::OkStatus();
+}
+
+Task<Status> flatten_volume(Session session) {
+  const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
+  const bool waits = session.arguments.is_enabled("--wait");
+  co_return print_on_success(co_await session.admin.flatten_volume(names[0], names[1], waits), "Volume {}/{} {}",
+                             names[0], names[1],
+                             waits ? "flattened" : "is being flattened; 'volume show' has its state");
 }
 
 Task<Status> set_volume(Session session) {
@@ -107,7 +130,7 @@ CommandGroup make_volume_commands() {
                             .help = "Let only one host at a time write the volume; --exclusive=false ends that"};
   return {
       "volume",
-      "Create, resize and delete volumes",
+      "Create, clone, resize and delete volumes",
       {{.name = "create",
         .summary = "Create a sparse volume in a pool",
         .details = "The sizes of a pool's volumes add up to at most its capacity. Unwritten blocks read as zeros. "
@@ -115,6 +138,29 @@ CommandGroup make_volume_commands() {
         .example = "db/disk --size 100GiB",
         .parameters = add_label_parameter(add_limit_parameters({name, size, exclusive})),
         .run = run_in_session<create_volume>},
+       {.name = "clone",
+        .summary = "Create a volume with the contents of a snapshot",
+        .details = "Copies no data, and is usable at once. It takes its whole size from the pool's capacity. The "
+                   "snapshot cannot be deleted and does not expire until the clone is deleted or flattened. A chain "
+                   "has at most 4 clones. Succeeds if the same clone exists.",
+        .example = "vms/debian@v1 vms/web-1 --size 40GiB",
+        .parameters = add_label_parameter(
+            add_limit_parameters({{.name = kSnapshotArgument,
+                                   .type = ValueType::kSnapshotName,
+                                   .help = "Name of the snapshot",
+                                   .is_required = true},
+                                  name,
+                                  {.name = "--size",
+                                   .type = ValueType::kSize,
+                                   .help = "At least the size of the snapshot, which is the default"},
+                                  exclusive})),
+        .run = run_in_session<clone_volume>},
+       {.name = "flatten",
+        .summary = "Make a clone independent of its snapshot",
+        .details = "Copies the blocks that the clone has not written, in the background and while it is in use. The "
+                   "clone's own earlier snapshots still need the source.",
+        .parameters = {export_name, {.name = "--wait", .help = "Return once the copy is complete"}},
+        .run = run_in_session<flatten_volume>},
        {.name = "set",
         .summary = "Change the settings of a volume online",
         .details = "A limit applies to attached clients within 5 s. Requests above it wait, and count as no miss.",
@@ -162,7 +208,8 @@ CommandGroup make_volume_commands() {
         .run = run_in_session<release_volume>},
        {.name = "delete",
         .summary = "Delete a volume with its data and snapshots",
-        .details = "This cannot be undone. Refused while a snapshot is held, or a gateway reports the volume as "
+        .details = "This cannot be undone. Refused while a snapshot is held or has a clone, or a gateway reports the "
+                   "volume as "
                    "attached; a client that is "
                    "disconnected does not count.",
         .parameters = {export_name, {.name = "--force", .help = "Delete even if it is attached"}},

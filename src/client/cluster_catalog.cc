@@ -29,10 +29,11 @@ bool has_volume(const PoolFinder::Lookup& lookup, const ExportName& name) {
   return lookup.volume && (name.unique_id.empty() || name.unique_id == get_unique_id(lookup));
 }
 
-const proto::VolumeSnapshot* find_ready_snapshot(const proto::VolumeLayout& volume, const std::string& name) {
-  const auto snapshot = std::ranges::find(volume.snapshots(), name, &proto::VolumeSnapshot::name);
-  return snapshot != volume.snapshots().end() && snapshot->state() == proto::VolumeSnapshot::READY ? &*snapshot
-                                                                                                   : nullptr;
+const proto::VolumeSnapshot* find_ready_snapshot(const proto::VolumeLayout& volume, const ExportName& name) {
+  const auto snapshot = std::ranges::find(volume.snapshots(), name.snapshot_name, &proto::VolumeSnapshot::name);
+  const bool is_found = snapshot != volume.snapshots().end() && snapshot->state() == proto::VolumeSnapshot::READY &&
+                        (name.snapshot_id == 0 || name.snapshot_id == snapshot->snapshot_id());
+  return is_found ? &*snapshot : nullptr;
 }
 
 class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
@@ -59,19 +60,9 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
 
   Task<Result<std::shared_ptr<Snapshot>>> open_snapshot(ExportName name, std::string snapshot_name) override {
     FEDPOOL_CO_RETURN_IF_ERROR(check_export_name(name));
-    const auto has_snapshot = [&](const PoolFinder::Lookup& found) {
-      return is_current_volume(found, name) && find_ready_snapshot(*found.volume, snapshot_name) != nullptr;
-    };
-    const Result<PoolFinder::Lookup> lookup = co_await pools_.find_pool(name.pool_name, name.volume_name, has_snapshot);
-    if (!lookup.ok()) co_return lookup.status();
-    Result<VolumePtr> volume = co_await open_found_volume(name, *lookup);
-    if (!volume.ok()) co_return volume.status();
-    const proto::VolumeSnapshot* snapshot = find_ready_snapshot(*lookup->volume, snapshot_name);
-    if (snapshot == nullptr) {
-      co_return absl::NotFoundError(
-          fmt::format("volume '{}/{}' has no ready snapshot '{}'", name.pool_name, name.volume_name, snapshot_name));
-    }
-    co_return std::make_shared<StripedSnapshot>(*std::move(volume), *lookup->volume, snapshot->snapshot_id());
+    name.snapshot_name = std::move(snapshot_name);
+    name.snapshot_id = 0;
+    co_return co_await find_snapshot(std::move(name));
   }
 
   Task<Status> run_task(const proto::SnapshotTask& task) override {
@@ -209,6 +200,26 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     co_return co_await open_found_volume(name, *lookup);
   }
 
+  // A snapshot_id of 0 matches any. No other is reused, so an answer that has it needs no manager.
+  Task<Result<std::shared_ptr<StripedSnapshot>>> find_snapshot(ExportName snapshot_name) {
+    const ExportName name{snapshot_name.pool_name, snapshot_name.volume_name, snapshot_name.unique_id};
+    const auto has_snapshot = [&](const PoolFinder::Lookup& found) {
+      return is_current_volume(found, name) && find_ready_snapshot(*found.volume, snapshot_name) != nullptr;
+    };
+    const Result<PoolFinder::Lookup> lookup =
+        co_await pools_.find_pool(name.pool_name, name.volume_name, has_snapshot,
+                                  snapshot_name.snapshot_id != 0 ? PoolFinder::Predicate(has_snapshot) : nullptr);
+    if (!lookup.ok()) co_return lookup.status();
+    Result<VolumePtr> volume = co_await open_found_volume(name, *lookup);
+    if (!volume.ok()) co_return volume.status();
+    const proto::VolumeSnapshot* snapshot = find_ready_snapshot(*lookup->volume, snapshot_name);
+    if (snapshot == nullptr) {
+      co_return absl::NotFoundError(fmt::format("volume '{}/{}' has no ready snapshot '{}'", name.pool_name,
+                                                name.volume_name, snapshot_name.snapshot_name));
+    }
+    co_return std::make_shared<StripedSnapshot>(*std::move(volume), *lookup->volume, snapshot->snapshot_id());
+  }
+
   Task<Result<VolumePtr>> open_found_volume(const ExportName& name, const PoolFinder::Lookup& lookup) {
     if (!is_current_volume(lookup, name)) {
       co_return absl::NotFoundError(fmt::format("volume '{}' does not exist", name.to_string()));
@@ -227,8 +238,17 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
       known->second->grow_map(*std::move(map));
       co_return known->second;
     }
-    const auto volume = std::make_shared<StripedVolume>(lookup.pool, VolumeId{lookup.volume->volume_id()},
-                                                        *std::move(map), lookup.layout_revision, request_timeout_);
+    std::unique_ptr<CloneSource> source;
+    if (const proto::VolumeSource& record = lookup.volume->source(); lookup.volume->has_source()) {
+      const PoolId pool_id{lookup.pool->get_layout().pool_id()};
+      const ExportName source_name{name.pool_name, record.volume_name(),
+                                   make_unique_volume_id(pool_id, VolumeId{record.volume_id()}), record.snapshot_name(),
+                                   record.snapshot_id()};
+      source = std::make_unique<CloneSource>(record, [this, source_name] { return find_snapshot(source_name); });
+    }
+    const auto volume =
+        std::make_shared<StripedVolume>(lookup.pool, VolumeId{lookup.volume->volume_id()}, *std::move(map),
+                                        lookup.layout_revision, request_timeout_, std::move(source));
     volume->get_traffic().apply_layout(*lookup.volume);
     volume->get_claim().merge_record(writer);
     volume->set_attachment_listener([this, pool = lookup.pool, volume_id = volume->get_volume_id()](bool is_attached) {

@@ -48,7 +48,7 @@ enum class EntryKind : uint8_t {
   kHole,  // No entry. A block that was never written is a hole too.
   kZeros,
   kUnreadable,  // The former contents were lost.
-  kInherited,   // Reserved for clones.
+  kInherited,   // The live block was a hole: that of a clone's source, or zeros without one.
   kData,
 };
 

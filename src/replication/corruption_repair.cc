@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "replication/config_transitions.h"
+#include "replication/control_block.h"
 #include "replication/epoch.h"
 #include "replication/lost_block.h"
 #include "replication/sync_requests.h"
@@ -111,6 +112,11 @@ class BlockRepair {
   Task<BlockState> store_copy(size_t source_index, Version version) {
     store::BlockWrite write = make_extent_write(member_.get_object_id(volume_id_), copies_[source_index], blocks_,
                                                 get_copy_extent(source_index));
+    // Zeros would get the kind of `version`, which is that of a hole.
+    if (write.version != version && get_entry_kind(get_copy_extent(source_index)) == EntryKind::kZeros) {
+      write.data = Buffer::allocate_zeroed(kBlockBytes);
+      write.checksums = compute_block_checksums(write.data);
+    }
     write.version = version;
     write.is_repair = true;
     const Status status = co_await member_.get_shaped_store().run_with_permit(

@@ -85,7 +85,11 @@ Description describe_request(const proto::ReleaseVolumeRequest& request) {
 }
 
 Description describe_request(const proto::CreateVolumeRequest& request) {
-  return fmt::format("volume create volume={} size_bytes={}{}", request.name(), request.size_bytes(),
+  const std::string action = request.has_source()
+                                 ? fmt::format("clone source={} snapshot_id={}", request.source().volume_name(),
+                                               request.source().snapshot_id())
+                                 : "create";
+  return fmt::format("volume {} volume={} size_bytes={}{}", action, request.name(), request.size_bytes(),
                      describe_volume_settings(request.settings()));
 }
 
@@ -117,6 +121,10 @@ Description describe_request(const proto::DeleteSnapshotRequest& request) {
 Description describe_request(const proto::SetSnapshotHoldRequest& request) {
   return fmt::format("snapshot {} volume={} snapshot_id={}", request.is_held() ? "hold" : "release",
                      request.volume_name(), request.snapshot_id());
+}
+
+Description describe_request(const proto::FlattenVolumeRequest& request) {
+  return "volume flatten volume=" + request.name();
 }
 
 Description describe_request(const proto::IssueCredentialRequest& request) {
@@ -151,9 +159,9 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
                       proto::CreateDirectoryRequest, proto::SetDrainRequest, proto::ForgetServersRequest,
                       proto::SetGatewayGenerationRequest, proto::CreatePoolRequest, proto::SetPoolTargetRequest,
                       proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
-                      proto::SetVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
-                      proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::RecoverPoolRequest,
-                      proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest>();
+                      proto::SetVolumeRequest, proto::FlattenVolumeRequest, proto::DeleteVolumeRequest,
+                      proto::IssueCredentialRequest, proto::RevokeCredentialRequest, proto::ConfirmDiskRequest,
+                      proto::RecoverPoolRequest, proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -56,7 +56,7 @@ else()
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
                 late_volumes declarations old_disks restored_hosts full_disks log_devices mistaken_removals connections
-                snapshots exclusive)
+                snapshots clones exclusive)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   add_planted_bug_test(
@@ -94,6 +94,13 @@ else()
       watermark_passes_queue)
   list(TRANSFORM SNAPSHOT_BUGS PREPEND snapshot.)
   add_planted_bug_test(snapshots "" ${SNAPSHOT_BUGS})
+  set(CLONE_BUGS
+      flatten_without_check partial_write_ignores_source preserve_hole_as_zeros report_hole_as_zeros rewrite_ignores_kind
+      trim_ignores_kind trim_skips_unwritten)
+  list(TRANSFORM CLONE_BUGS PREPEND clone.)
+  add_planted_bug_test(clones "" ${CLONE_BUGS})
+  add_planted_bug_test(clones "which is gone" clone.flatten_leaves_holes clone.flatten_skips_conflict
+                       clone.release_source_of_snapshot)
   add_planted_bug_test(exclusive "late write" exclusive.claim_after_release)
   add_planted_bug_test(exclusive "interleaved writers" exclusive.claim_after_loss)
   add_planted_bug_test(none "liveness" ignore_black_hole)

@@ -359,7 +359,7 @@ paths:
     delete:
       operationId: deleteVolume
       parameters: [{$ref: "#/components/parameters/force"}]
-      summary: Delete a volume and its snapshots. Refused while it is attached, or a snapshot is held.
+      summary: Delete a volume and its snapshots. Refused while it is attached, or a snapshot is held or has a clone.
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -453,6 +453,29 @@ paths:
       summary: End the hold.
       responses:
         "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/clones/{clone}:
+    parameters:
+      - {$ref: "#/components/parameters/pool"}
+      - {$ref: "#/components/parameters/volume"}
+      - {$ref: "#/components/parameters/snapshot"}
+      - {name: clone, in: path, required: true, description: Name of the new volume., schema: {type: string}}
+    put:
+      operationId: cloneVolume
+      summary: Create a volume with the contents of a snapshot, and by default its size. Copies no data.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/VolumeChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Creation"}
+        "201": {$ref: "#/components/responses/Creation"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/flatten:
+    parameters: [{$ref: "#/components/parameters/pool"}, {$ref: "#/components/parameters/volume"}]
+    put:
+      operationId: flattenVolume
+      summary: Start to copy what a clone reads from its source. The volume's source_state shows the end.
+      responses:
+        "204": {description: Started or complete.}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}/credentials:
     parameters: [{$ref: "#/components/parameters/pool"}]
@@ -649,6 +672,8 @@ components:
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
         labels: {$ref: "#/components/schemas/Labels"}
+        source: {type: string, description: "Only for a clone, as is the next field: POOL/VOLUME@SNAPSHOT."}
+        source_state: {type: string, enum: [linked, flattening, flattened], description: "Until it is flattened, the clone needs the source and its shards."}
         exclusive: {type: boolean, description: "Only if true, as are the next two fields."}
         holder: {type: string, nullable: true, description: "The gateway that may write."}
         released_gateways: {type: array, items: {type: string}, description: "These may not become the holder."}

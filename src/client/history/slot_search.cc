@@ -48,7 +48,10 @@ BlockRange find_hole_span(const Locations& locations) {
 void fill_from_live_blocks(Locations& locations, const ExtentList& extents, Version cut) {
   fill_holes(locations, extents, 0, [&](const Extent& extent) {
     if (extent.version >= cut) return EntryKind::kHole;
-    return extent.is_zero ? EntryKind::kZeros : EntryKind::kData;
+    if (!extent.is_zero) return EntryKind::kData;
+    const bool is_inherited =
+        replication::get_entry_kind(extent) == EntryKind::kHole && !FEDPOOL_PLANTED_BUG("clone.preserve_hole_as_zeros");
+    return is_inherited ? EntryKind::kInherited : EntryKind::kZeros;
   });
 }
 

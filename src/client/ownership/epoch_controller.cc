@@ -27,9 +27,9 @@ constexpr Duration kActiveTime = 10s;
 
 }  // namespace
 
-EpochController::EpochController(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim,
+EpochController::EpochController(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim, bool is_clone,
                                  SettledReader read_settled)
-    : state_{locator, volume_id, claim},
+    : state_{locator, volume_id, claim, is_clone},
       read_settled_(std::move(read_settled)),
       epoch_opened_(state_.gateway.runtime),
       requests_finished_(state_.gateway.runtime) {

@@ -17,7 +17,8 @@ class EpochController {
     ScopedIncrement active_count;
   };
 
-  EpochController(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim, SettledReader read_settled);
+  EpochController(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim, bool is_clone,
+                  SettledReader read_settled);
   ~EpochController();
 
   // Fails with kDeadlineExceeded, or with kNotFound if the volume or the pool is deleted. Each call checks anew.

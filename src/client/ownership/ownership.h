@@ -23,6 +23,7 @@ struct OwnerState {
   ShardLocator& locator;
   VolumeId volume_id;
   WriterClaim* claim = nullptr;  // Without one, the volume must not be exclusive.
+  bool is_clone = false;         // A live hole then differs from zeros, so each write needs the sequence of its kind.
   GatewayContext& gateway = locator.get_pool().gateway;
   uint64_t owner_id = gateway.runtime.get_random().draw_id<uint64_t>();
   // The highest epoch that this or another owner is known to have used.

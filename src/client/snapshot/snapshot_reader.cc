@@ -29,20 +29,24 @@ Status check_agreement(const Locations& locations) {
 
 }  // namespace
 
-SnapshotReader::SnapshotReader(ShardSession& session, KnownControlPtr& cache, uint64_t snapshot_id, TimePoint deadline)
+SnapshotReader::SnapshotReader(ShardSession& session, KnownControlPtr& cache, uint64_t snapshot_id,
+                               const RequestOptions& request)
     : session_(session),
       cache_(cache),
       snapshot_id_(snapshot_id),
-      deadline_(deadline),
-      read_blocks_([this](BlockRange blocks, Mode mode, Version first_skipped) {
-        const RequestOptions options{
-            .deadline = deadline_, .is_above_budget = true, .is_above_rate = true, .first_skipped = first_skipped};
+      deadline_(request.deadline),
+      read_blocks_([this, is_above_budget = request.is_above_budget, is_above_rate = request.is_above_rate](
+                       BlockRange blocks, Mode mode, Version first_skipped) {
+        const RequestOptions options{.deadline = deadline_,
+                                     .is_above_budget = is_above_budget,
+                                     .is_above_rate = is_above_rate,
+                                     .first_skipped = first_skipped};
         return is_owner_ ? session_.read_blocks(blocks, mode, options)
                          : read_unowned(session_.get_locator(), session_.get_volume_id(), blocks, mode, options);
       }) {}
 
-Task<Result<Buffer>> SnapshotReader::read_blocks(BlockRange blocks) {
-  return run_attempts<Buffer>([this, blocks] { return try_read_blocks(blocks); });
+Task<Result<StoredBlocks>> SnapshotReader::read_blocks(BlockRange blocks) {
+  return run_attempts<StoredBlocks>([this, blocks] { return try_read_blocks(blocks); });
 }
 
 Task<Result<Locations>> SnapshotReader::locate_blocks(BlockRange blocks) {
@@ -58,6 +62,12 @@ Task<Result<Value>> SnapshotReader::run_attempts(std::function<Task<Result<Value
   TimePoint takeover_time = runtime_.get_time() + kAgreementTimeout;
   for (int failure_count = 0;; ++failure_count) {
     Result<Value> result = co_await attempt();
+    // The control block shows the expiry only after a cleanup, and an unchanged block is read without it.
+    if (const proto::ShardConfig& config = session_.get_locator().get_route()->get_config();
+        snapshot_id_ <= config.loss_revision()) {
+      co_return absl::NotFoundError(
+          fmt::format("a recovery of shard {} has expired snapshot_id={}", config.shard_index(), snapshot_id_));
+    }
     if (!absl::IsUnavailable(result.status()) && !absl::IsAborted(result.status())) co_return result;
     const TimePoint now = runtime_.get_time();
     if (now >= deadline_) co_return absl::DeadlineExceededError(result.status().message());
@@ -142,19 +152,24 @@ Task<Result<Locations>> SnapshotReader::try_locate_blocks(BlockRange blocks) {
                                             find_hole_span(locations).begin, snapshot_id_));
 }
 
-Task<Result<Buffer>> SnapshotReader::try_read_blocks(BlockRange blocks) {
+Task<Result<StoredBlocks>> SnapshotReader::try_read_blocks(BlockRange blocks) {
   const Result<Locations> locations = co_await try_locate_blocks(blocks);
   if (!locations.ok()) co_return locations.status();
   std::vector<std::span<const Location>> runs = divide_into_runs(*locations);
-  std::erase_if(runs, [](std::span<const Location> run) { return run.front().kind == EntryKind::kZeros; });
-  Buffer data;
+  StoredBlocks stored{blocks};
+  for (const Location& location : *locations) {
+    if (location.kind == EntryKind::kInherited) append_range(stored.inherited, location.blocks);
+  }
+  std::erase_if(runs, [](std::span<const Location> run) {
+    return run.front().kind == EntryKind::kZeros || run.front().kind == EntryKind::kInherited;
+  });
   if (runs.size() > 1 || (runs.size() == 1 && join_run(runs.front()).blocks != blocks)) {
-    data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
+    stored.data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(runtime_, runs.size(), kMaxConcurrentRuns, [&](size_t index) {
-    return read_run(runs[index], blocks.begin, data);
+    return read_run(runs[index], blocks.begin, stored.data);
   }));
-  co_return data;
+  co_return stored;
 }
 
 // An empty `output` is replaced. One address and version always have the same contents, so one member suffices.

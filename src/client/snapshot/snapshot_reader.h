@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "client/clone/inherited_blocks.h"
 #include "client/history/slot_search.h"
 #include "client/volume/shard_session.h"
 
@@ -20,10 +21,9 @@ using KnownControlPtr = std::shared_ptr<const KnownControl>;
 class SnapshotReader {
  public:
   // `cache` may be null or outdated, and is updated. The references must outlive the reader.
-  SnapshotReader(ShardSession& session, KnownControlPtr& cache, uint64_t snapshot_id, TimePoint deadline);
+  SnapshotReader(ShardSession& session, KnownControlPtr& cache, uint64_t snapshot_id, const RequestOptions& request);
 
-  // Returns an empty buffer for zeros.
-  Task<Result<Buffer>> read_blocks(BlockRange blocks);
+  Task<Result<StoredBlocks>> read_blocks(BlockRange blocks);
   // Covers a nonempty prefix of `blocks`, and has no holes.
   Task<Result<Locations>> locate_blocks(BlockRange blocks);
   // Covers a nonempty prefix of `blocks`. The holes are unchanged since the earlier snapshot `base_snapshot_id`.
@@ -33,7 +33,7 @@ class SnapshotReader {
   // Repeats `attempt` while it fails with kUnavailable or kAborted. Only the former lets the reader become the owner.
   template <typename Value>
   Task<Result<Value>> run_attempts(std::function<Task<Result<Value>>()> attempt);
-  Task<Result<Buffer>> try_read_blocks(BlockRange blocks);
+  Task<Result<StoredBlocks>> try_read_blocks(BlockRange blocks);
   Task<Result<Locations>> try_locate_blocks(BlockRange blocks);
   Task<Result<Locations>> try_list_changes(uint64_t base_snapshot_id, BlockRange blocks);
   Task<Status> read_run(std::span<const Location> run, uint64_t first_block, Buffer& output);

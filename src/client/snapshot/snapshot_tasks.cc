@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/test_hooks.h"
+#include "client/clone/flatten.h"
 #include "client/history/cut_changes.h"
 #include "replication/volume_layout.h"
 #include "runtime/parallel.h"
@@ -150,6 +151,7 @@ Task<Status> run_snapshot_task(const proto::SnapshotTask& task, std::vector<std:
       parts.push_back({*volumes[index], catalogs.back(), shard_index});
     }
   }
+  if (task.kind() == proto::SnapshotTask::FLATTEN) co_return co_await flatten_volume(*volumes.front());
   if (task.kind() == proto::SnapshotTask::FENCE) {
     co_return co_await run_until_failure(runtime, parts.size(), kMaxConcurrentProbes,
                                          [&](size_t index) { return fence_part(parts[index]); });

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/shaped_store.h"
 #include "replication/wire.h"
 #include "runtime/parallel.h"
 
@@ -31,14 +32,59 @@ Status StripedSnapshot::check_range(uint64_t offset, uint64_t length) const {
       fmt::format("offset={} length={} is outside the snapshot's size_bytes={}", offset, length, get_size_bytes()));
 }
 
+RequestOptions StripedSnapshot::make_options() const {
+  return {.deadline = volume_->get_request_deadline(), .is_above_budget = true, .is_above_rate = true};
+}
+
+Task<Result<std::unique_ptr<BulkWindow::Permit>>> StripedSnapshot::acquire_permit(uint32_t shard_index,
+                                                                                  uint64_t reply_bytes) {
+  const Result<ShardSession*> session = co_await volume_->open_session(shard_index);
+  if (!session.ok()) co_return session.status();
+  co_return co_await acquire_read_permit(pool_, *session, reply_bytes);
+}
+
 template <typename Value>
-Task<Result<Value>> StripedSnapshot::run_reader(uint32_t shard_index, uint64_t reply_bytes,
+Task<Result<Value>> StripedSnapshot::run_reader(uint32_t shard_index, const RequestOptions& options,
                                                 std::function<Task<Result<Value>>(SnapshotReader&)> operation) {
   const Result<ShardSession*> session = co_await volume_->open_session(shard_index);
   if (!session.ok()) co_return session.status();
-  const auto permit = co_await acquire_read_permit(pool_, *session, reply_bytes);
-  SnapshotReader reader(**session, controls_[shard_index], snapshot_id_, volume_->get_request_deadline());
+  SnapshotReader reader(**session, controls_[shard_index], snapshot_id_, options);
   co_return co_await operation(reader);
+}
+
+Task<Result<Buffer>> StripedSnapshot::read_piece(StripedVolume::Piece piece, RequestOptions options) {
+  Result<StoredBlocks> stored = co_await run_reader<StoredBlocks>(
+      piece.target.shard_index, options,
+      [&](SnapshotReader& reader) { return reader.read_blocks(piece.target.blocks); });
+  if (!stored.ok()) co_return stored.status();
+  CloneSource* const source = volume_->find_source();
+  if (source == nullptr) co_return std::move(stored->data);
+  co_return co_await source->read_inherited(*std::move(stored), piece.first_volume_block, options);
+}
+
+Task<Result<Buffer>> StripedSnapshot::read_for_clone(BlockRange blocks, RequestOptions options) {
+  const uint64_t length = blocks.size() * kBlockBytes;
+  FEDPOOL_CO_RETURN_IF_ERROR(check_range(blocks.begin * kBlockBytes, length));
+  const ScopedIncrement in_progress = volume_->count_request();
+  const StripedVolume::PieceLayout layout{blocks.begin * kBlockBytes, length,
+                                          volume_->get_map().get_stripe_blocks() * kBlockBytes};
+  const auto read_counted_piece = [&](const StripedVolume::Piece& piece) {
+    // The manager divides the pool's IOPS by these counts.
+    if (!options.is_above_budget)
+      pool_.get_reporter().record_shard_units(piece.target.shard_index, count_io_units(piece.length));
+    return read_piece(piece, options);
+  };
+  if (layout.piece_count == 1) co_return co_await read_counted_piece(volume_->get_piece(layout, 0));
+  Buffer data = Buffer::allocate_zeroed(length);
+  const auto copy_piece = [&](size_t index) -> Task<Status> {
+    const StripedVolume::Piece piece = volume_->get_piece(layout, index);
+    const Result<Buffer> part = co_await read_counted_piece(piece);
+    if (part.ok()) replication::copy_blocks(*part, data, piece.request_offset / kBlockBytes);
+    co_return part.status();
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await run_until_failure(pool_.get_runtime(), layout.piece_count, kMaxConcurrentPieces, copy_piece));
+  co_return data;
 }
 
 Task<Result<Buffer>> StripedSnapshot::read(uint64_t offset, uint64_t length) {
@@ -51,18 +97,18 @@ Task<Result<BufferList>> StripedSnapshot::read_buffers(uint64_t offset, uint64_t
   const ScopedIncrement in_progress = volume_->count_request();
   const StripedVolume::PieceLayout layout = volume_->make_piece_layout(offset, length, /*is_write=*/false);
   BufferList buffers(layout.piece_count);
-  const auto read_piece = [&](size_t index) -> Task<Status> {
+  const auto fill_buffer = [&](size_t index) -> Task<Status> {
     const StripedVolume::Piece piece = volume_->get_piece(layout, index);
-    const Result<Buffer> data =
-        co_await run_reader<Buffer>(piece.target.shard_index, piece.length,
-                                    [&](SnapshotReader& reader) { return reader.read_blocks(piece.target.blocks); });
+    const auto permit = co_await acquire_permit(piece.target.shard_index, piece.length);
+    if (!permit.ok()) co_return permit.status();
+    const Result<Buffer> data = co_await read_piece(piece, make_options());
     if (!data.ok()) co_return data.status();
     buffers[index] =
         data->empty() ? Buffer::allocate_zeroed(piece.length) : data->get_slice(piece.first_byte, piece.length);
     co_return absl::OkStatus();
   };
   FEDPOOL_CO_RETURN_IF_ERROR(
-      co_await run_until_failure(pool_.get_runtime(), layout.piece_count, kMaxConcurrentPieces, read_piece));
+      co_await run_until_failure(pool_.get_runtime(), layout.piece_count, kMaxConcurrentPieces, fill_buffer));
   co_return buffers;
 }
 
@@ -74,24 +120,23 @@ Task<Status> StripedSnapshot::write_zeroes(uint64_t /*offset*/, uint64_t /*lengt
   co_return absl::PermissionDeniedError("a snapshot is read-only");
 }
 
-Task<Result<std::vector<AllocationExtent>>> StripedSnapshot::describe_range(uint64_t offset, uint64_t length,
-                                                                            EntryKind kind,
-                                                                            LocationLister list_locations) {
+Task<Result<std::vector<KindExtent>>> StripedSnapshot::describe_range(uint64_t offset, uint64_t length,
+                                                                      LocationLister list_locations) {
   const ScopedIncrement in_progress = volume_->count_request();
-  co_return co_await volume_->describe_range(offset, length, [&](ShardRange range) -> Task<Result<ExtentList>> {
-    const Result<Locations> locations = co_await run_reader<Locations>(
-        range.shard_index, std::min<uint64_t>(range.blocks.size(), replication::kMaxListedExtents) * sizeof(Extent),
-        [&](SnapshotReader& reader) { return list_locations(reader, range.blocks); });
-    if (!locations.ok()) co_return locations.status();
-    ExtentList extents;
-    for (const Location& location : *locations) extents.push_back({location.blocks, {}, location.kind == kind});
-    co_return extents;
+  co_return co_await volume_->describe_range(offset, length, [&](ShardRange range) -> Task<Result<Locations>> {
+    const auto permit = co_await acquire_permit(
+        range.shard_index, std::min<uint64_t>(range.blocks.size(), replication::kMaxListedExtents) * sizeof(Extent));
+    if (!permit.ok()) co_return permit.status();
+    co_return co_await run_reader<Locations>(range.shard_index, make_options(), [&](SnapshotReader& reader) {
+      return list_locations(reader, range.blocks);
+    });
   });
 }
 
 Task<Result<std::vector<AllocationExtent>>> StripedSnapshot::get_allocation(uint64_t offset, uint64_t length) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
-  co_return co_await describe_range(offset, length, EntryKind::kZeros, &SnapshotReader::locate_blocks);
+  co_return co_await volume_->resolve_allocation(
+      offset, co_await describe_range(offset, length, &SnapshotReader::locate_blocks));
 }
 
 Task<Result<std::vector<ChangeExtent>>> StripedSnapshot::get_changes(uint64_t base_snapshot_id, uint64_t offset,
@@ -105,11 +150,15 @@ Task<Result<std::vector<ChangeExtent>>> StripedSnapshot::get_changes(uint64_t ba
   const uint64_t base_bytes = base->second;
   if (offset >= base_bytes) co_return std::vector{ChangeExtent{length, /*is_changed=*/true}};
   const auto extents = co_await describe_range(
-      offset, std::min(length, base_bytes - offset), EntryKind::kHole,
+      offset, std::min(length, base_bytes - offset),
       [&](SnapshotReader& reader, BlockRange blocks) { return reader.list_changes(base_snapshot_id, blocks); });
   if (!extents.ok()) co_return extents.status();
   std::vector<ChangeExtent> changes;
-  for (const AllocationExtent& extent : *extents) changes.push_back({extent.length, !extent.is_zero});
+  for (const KindExtent& extent : *extents) {
+    const bool is_changed = extent.kind != EntryKind::kHole;
+    if (changes.empty() || changes.back().is_changed != is_changed) changes.push_back({0, is_changed});
+    changes.back().length += extent.length;
+  }
   co_return changes;
 }
 

@@ -29,18 +29,23 @@ class StripedSnapshot final : public Snapshot {
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
   Task<Result<std::vector<ChangeExtent>>> get_changes(uint64_t base_snapshot_id, uint64_t offset,
                                                       uint64_t length) override;
+  // Returns an empty buffer for zeros. The request is that of a clone, which has passed the limits and the windows.
+  Task<Result<Buffer>> read_for_clone(BlockRange blocks, RequestOptions options);
 
  private:
   using LocationLister = std::function<Task<Result<Locations>>(SnapshotReader&, BlockRange)>;
 
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
-  // Calls `operation` with a reader for one shard, once the window admits `reply_bytes`.
+  // Returns the options of a request that yields to tenants.
+  [[nodiscard]] RequestOptions make_options() const;
+  // Waits until the window admits `reply_bytes` from the shard.
+  Task<Result<std::unique_ptr<BulkWindow::Permit>>> acquire_permit(uint32_t shard_index, uint64_t reply_bytes);
   template <typename Value>
-  Task<Result<Value>> run_reader(uint32_t shard_index, uint64_t reply_bytes,
+  Task<Result<Value>> run_reader(uint32_t shard_index, const RequestOptions& options,
                                  std::function<Task<Result<Value>>(SnapshotReader&)> operation);
-  // Returns extents whose is_zero tells whether the location is of `kind`.
-  Task<Result<std::vector<AllocationExtent>>> describe_range(uint64_t offset, uint64_t length, EntryKind kind,
-                                                             LocationLister list_locations);
+  // Returns the whole blocks of `piece`, or an empty buffer for zeros.
+  Task<Result<Buffer>> read_piece(StripedVolume::Piece piece, RequestOptions options);
+  Task<Result<std::vector<KindExtent>>> describe_range(uint64_t offset, uint64_t length, LocationLister list_locations);
 
   std::shared_ptr<StripedVolume> volume_;
   PoolSession& pool_ = volume_->get_pool();

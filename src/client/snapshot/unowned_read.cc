@@ -45,11 +45,20 @@ class UnownedRead final : private ReplyReceiver {
 
   Task<Result<BlockContents>> read_data() {
     MemberSet unsent = route_->get_replicas();
+    HedgePolicy& policy = locator_.get_pool().hedge_policy;
     TimePoint hedge_time = TimePoint::min();
+    // The read of a clone has a latency target.
+    TimePoint early_hedge_time = options_.is_above_rate
+                                     ? TimePoint::max()
+                                     : gateway_.runtime.get_time() + policy.choose_hedge_delay(*route_, options_);
     while (succeeded_.none()) {
       const MemberSet unresponsive = route_->find_unresponsive(kStallTime);
       const bool is_stalled = (pending_ & ~unresponsive).none();
       const TimePoint now = gateway_.runtime.get_time();
+      if (now >= early_hedge_time) {
+        early_hedge_time = TimePoint::max();
+        if (policy.try_spend_hedge(HedgeCause::kSlowMember)) hedge_time = now;
+      }
       if (const MemberSet candidates = unsent & ~unresponsive; candidates.any() && (is_stalled || now >= hedge_time)) {
         const size_t index = HedgePolicy::choose_data_source(*route_, candidates, gateway_.runtime.get_random());
         unsent.reset(index);
@@ -58,7 +67,7 @@ class UnownedRead final : private ReplyReceiver {
       } else if (is_stalled || now >= options_.deadline) {
         co_return handle_failure();
       } else {
-        co_await replied_.wait_for(kStallTime);
+        co_await replied_.wait_until(std::min(now + kStallTime, early_hedge_time));
       }
     }
     store::BlockData& reply = replies_[*MemberIndices(succeeded_)];
@@ -72,7 +81,7 @@ class UnownedRead final : private ReplyReceiver {
     rpc::Link& link = channel.start_request();
     if (link.is_closed() || channel.is_blocked()) return;
     const RequestHeader header{.type = type,
-                               .flags = RequestHeader::kAboveBudget,
+                               .flags = options_.is_above_budget ? RequestHeader::kAboveBudget : uint8_t{0},
                                .probe_flags = RequestHeader::kUnowned | RequestHeader::kPriorVersions,
                                .volume_id = volume_id_,
                                .request_id = first_request_id_ + member_index,

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "client/clone/inherited_blocks.h"
 #include "client/exclusive/writer_claim.h"
 #include "client/quorum/quorum_write.h"
 #include "client/quorum/unwritten_probe.h"
@@ -165,6 +166,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
+  const bool is_tenant_write = !write.is_flattening;
+  const bool reads_blocks = write.is_partial() || write.is_flattening;
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
   PendingWrite pending{.origin = origin, .version = sent.version, .blocks = write.blocks};
@@ -180,7 +183,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       if (!lock->is_granted())
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
-    if (lacks_claim()) FEDPOOL_CO_RETURN_IF_ERROR(co_await epochs_.get_claim()->acquire_volume(options.deadline));
+    if (is_tenant_write && lacks_claim())
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await epochs_.get_claim()->acquire_volume(options.deadline));
     if (!is_write_quorum_reachable()) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await measure_failover(options, wait_for_write_quorum(options.deadline)));
     }
@@ -201,8 +205,10 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     // The settlement of a new epoch can change the rest of a block, so each attempt reads it again. The client may
     // reconnect during that read, so the checks of `origin` follow it.
     Result<Buffer> whole_blocks = Buffer();
-    if (write.is_partial()) {
-      whole_blocks = co_await fill_partial_blocks(*admission->ownership, write, options);
+    if (reads_blocks) {
+      Task<Result<Buffer>> read = write.is_flattening ? verify_inherited_blocks(*admission->ownership, write, options)
+                                                      : fill_partial_blocks(*admission->ownership, write, options);
+      whole_blocks = co_await read;
       if (absl::IsCancelled(whole_blocks.status())) continue;
     }
     if (tail_waiter_count_ > 0 || !admission->ownership->has_tail_capacity()) {
@@ -212,7 +218,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     may_be_stored |= attempt && attempt->may_be_stored();
     if (!pending.is_linked()) pending_writes_.push_back(pending);
     pending.is_overtaken = false;
-    record_writer(origin, write.blocks);
+    if (is_tenant_write) record_writer(origin, write.blocks);
     const uint64_t conflict_number = conflict_number_;
     const uint64_t fence_number = std::max(conflict_number, get_fence_number(*admission->ownership));
     if (!origin.is_confirmed(fence_number)) {
@@ -241,14 +247,17 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       continue;
     }
     // A minority with an older record would store the write, and the next settlement would complete it.
-    if (lacks_claim()) continue;
+    if (is_tenant_write && lacks_claim()) continue;
     if (may_be_stored && !can_send_again(sent, *admission->ownership)) {
       FEDPOOL_COVER("client.write_conflict");
       co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
     }
     if (may_be_stored) FEDPOOL_COVER("client.write_sent_again");
-    if (write.is_partial()) {
+    if (reads_blocks) {
       if (should_repeat_read(whole_blocks.status())) continue;
+      // The caller would start over, without the checks for a write that may be stored.
+      if (may_be_stored && whole_blocks.status() == make_inheritance_error())
+        co_return absl::AbortedError("the outcome of the write is unknown");
       if (!whole_blocks.ok()) co_return whole_blocks.status();
       sent.data = *std::move(whole_blocks);
     }
@@ -257,10 +266,13 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
                   sent.blocks.end, sent.data.size());
     attempt.reset();
     attempt_ownership = admission->ownership;
+    if (attempt_ownership->get_state().is_clone && !FEDPOOL_PLANTED_BUG("clone.trim_ignores_kind"))
+      attempt_ownership->skip_to_kind(sent.data.empty() ? EntryKind::kZeros : EntryKind::kData);
     sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
-    attempt->mark_tenant_write();
-    const bool is_exclusive = epochs_.get_claim() != nullptr && epochs_.get_claim()->get_record().has_holder();
+    if (is_tenant_write) attempt->mark_tenant_write();
+    const bool is_exclusive =
+        is_tenant_write && epochs_.get_claim() != nullptr && epochs_.get_claim()->get_record().has_holder();
     History* const history = epochs_.find_history();
     std::unique_ptr<History::QueuedWrite> queued_write;
     if (history != nullptr && history->must_queue(sent.blocks)) {
@@ -421,22 +433,42 @@ Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions 
   co_return co_await probe_unwritten_blocks(*admission->ownership, blocks, options);
 }
 
+absl::InlinedVector<BlockRange, 2> ShardWrite::list_edges() const {
+  absl::InlinedVector<BlockRange, 2> edges;
+  if (first_byte != 0) edges.push_back({blocks.begin, blocks.begin + 1});
+  if ((first_byte + data.size()) % kBlockBytes != 0) edges.push_back({blocks.end - 1, blocks.end});
+  // A block between the edges may be unreadable.
+  if (edges.size() == 2 && blocks.size() <= 2) edges = {blocks};
+  return edges;
+}
+
 Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                                        const RequestOptions& options) {
   const BlockRange blocks = write.blocks;
-  absl::InlinedVector<BlockRange, 2> edges;
-  if (write.first_byte != 0) edges.push_back({blocks.begin, blocks.begin + 1});
-  if ((write.first_byte + write.data.size()) % kBlockBytes != 0) edges.push_back({blocks.end - 1, blocks.end});
-  // A block between the edges may be unreadable.
-  if (edges.size() == 2 && blocks.size() <= 2) edges = {blocks};
   Buffer data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
-  for (const BlockRange edge : edges) {
+  for (const BlockRange edge : write.list_edges()) {
     const Result<BlockContents> contents = co_await read_in_epoch(ownership, edge, QuorumRead::Mode::kData, options);
     if (!contents.ok()) co_return contents.status();
     replication::copy_blocks(contents->data, data, edge.begin - blocks.begin);
+    if (!ownership.get_state().is_clone || FEDPOOL_PLANTED_BUG("clone.partial_write_ignores_source")) continue;
+    for (const BlockRange inherited : list_inherited_ranges(contents->extents)) {
+      if (write.source_data.empty()) co_return make_inheritance_error();
+      replication::copy_blocks(replication::slice_blocks(write.source_data, blocks.begin, inherited), data,
+                               inherited.begin - blocks.begin);
+    }
   }
   std::copy(write.data.begin(), write.data.end(), data.data() + write.first_byte);
   co_return data;
+}
+
+Task<Result<Buffer>> ShardSession::verify_inherited_blocks(Ownership& ownership, const ShardWrite& write,
+                                                           const RequestOptions& options) {
+  if (FEDPOOL_PLANTED_BUG("clone.flatten_without_check")) co_return write.data;
+  const Result<BlockContents> contents =
+      co_await read_in_epoch(ownership, write.blocks, QuorumRead::Mode::kVersionsOnly, options);
+  if (!contents.ok()) co_return contents.status();
+  if (list_inherited_ranges(contents->extents) != BlockRanges{write.blocks}) co_return make_inheritance_error();
+  co_return write.data;
 }
 
 Task<Status> ShardSession::wait_for_silent_origin(const RequestOrigin& origin, uint64_t fence_number,

@@ -17,15 +17,28 @@ struct ShardWrite {
   // The new bytes, from `first_byte` within the first block to any byte of the last. Empty: zeros for all of `blocks`.
   Buffer data;
   uint64_t first_byte = 0;
+  // For a partial write to a clone. Covers `blocks`, and has the source's contents of list_edges(). If it is empty and
+  // an edge is inherited, the write fails with make_inheritance_error().
+  Buffer source_data;
+  // The write stores what the blocks inherit, and fails with make_inheritance_error() unless all are inherited. It
+  // changes no contents, and so needs no claim.
+  bool is_flattening = false;
 
   [[nodiscard]] bool is_partial() const { return !data.empty() && data.size() != blocks.size() * kBlockBytes; }
+  // Returns the blocks that a partial write must read.
+  [[nodiscard]] absl::InlinedVector<BlockRange, 2> list_edges() const;
 };
+
+inline Status make_inheritance_error() {
+  return absl::FailedPreconditionError("the write assumes other inherited blocks than the clone has");
+}
 
 // Linearizable access to the blocks of one volume within one shard, across epochs. Errors are those of Volume.
 class ShardSession {
  public:
-  ShardSession(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim = nullptr)
-      : locator_(locator), epochs_(locator, volume_id, claim, std::bind_front(&ShardSession::read_in_epoch, this)) {}
+  ShardSession(ShardLocator& locator, VolumeId volume_id, WriterClaim* claim = nullptr, bool is_clone = false)
+      : locator_(locator),
+        epochs_(locator, volume_id, claim, is_clone, std::bind_front(&ShardSession::read_in_epoch, this)) {}
 
   Task<Result<BlockContents>> read_blocks(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options);
   Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
@@ -73,11 +86,14 @@ class ShardSession {
     bool is_overtaken = false;         // A read has started since the latest check of `origin` began.
   };
 
-  // Both fail as QuorumRead::read_contents().
+  // These three fail as QuorumRead::read_contents().
   Task<Result<BlockContents>> read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
                                             const RequestOptions& options);
   Task<Result<Buffer>> fill_partial_blocks(Ownership& ownership, const ShardWrite& write,
                                            const RequestOptions& options);
+  // Returns the data of a write with is_flattening.
+  Task<Result<Buffer>> verify_inherited_blocks(Ownership& ownership, const ShardWrite& write,
+                                               const RequestOptions& options);
   Task<Status> decide_deferred_blocks(Ownership& ownership, TimePoint deadline);
   Task<Result<BlockRange>> find_trim_prefix(BlockRange blocks, TimePoint deadline);
   // For the writes of `blocks` that precede a connection: invalidates the running checks of their origins, and returns

@@ -13,7 +13,8 @@ namespace fedpool::client {
 // The sessions of one volume. Each starts with the first request to its shard.
 class ShardSessions {
  public:
-  ShardSessions(PoolSession& pool, VolumeId volume_id) : pool_(pool), volume_id_(volume_id) {}
+  ShardSessions(PoolSession& pool, VolumeId volume_id, bool is_clone)
+      : pool_(pool), volume_id_(volume_id), is_clone_(is_clone) {}
 
   WriterClaim& get_claim() { return claim_; }
   // Returns null before open_session().
@@ -28,7 +29,7 @@ class ShardSessions {
     if (!locator.ok()) co_return locator.status();
     sessions_.resize(std::max(sessions_.size(), size_t{shard_index} + 1));
     std::unique_ptr<ShardSession>& session = sessions_[shard_index];
-    if (!session) session = std::make_unique<ShardSession>(**locator, volume_id_, &claim_);
+    if (!session) session = std::make_unique<ShardSession>(**locator, volume_id_, &claim_, is_clone_);
     co_return session.get();
   }
 
@@ -44,6 +45,7 @@ class ShardSessions {
  private:
   PoolSession& pool_;
   VolumeId volume_id_;
+  bool is_clone_;
   WriterClaim claim_{pool_, volume_id_};
   std::vector<std::unique_ptr<ShardSession>> sessions_;  // By shard index.
 };

@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/byte_queue.h"
+#include "base/test_hooks.h"
+#include "replication/shaped_store.h"
 #include "runtime/parallel.h"
 #include "runtime/scoped_increment.h"
 
@@ -73,8 +76,8 @@ StripedVolume::Piece StripedVolume::get_piece(const PieceLayout& layout, size_t 
   const uint64_t boundary = (layout.first_piece + index) * layout.piece_bytes;
   const uint64_t begin = std::max(layout.offset, boundary);
   const uint64_t length = std::min(layout.offset + layout.length, boundary + layout.piece_bytes) - begin;
-  return {map_.map_stripe(get_covering_blocks(begin, length)), begin - layout.offset, begin % kBlockBytes, length,
-          count_io_units(layout.length) * length / layout.length};
+  return {map_.map_stripe(get_covering_blocks(begin, length)),    begin - layout.offset, begin % kBlockBytes, length,
+          count_io_units(layout.length) * length / layout.length, begin / kBlockBytes};
 }
 
 VolumeRequest StripedVolume::start_request(const RequestOrigin* writer, uint64_t payload_bytes) {
@@ -97,12 +100,23 @@ Task<Status> StripedVolume::read_piece(VolumeRequest& request, Piece piece, Buff
   while (std::optional<Task<>> wait = admission.advance_stage()) co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(admission.get_status());
   pool_->get_reporter().record_shard_units(shard_index, count_io_units(blocks.size() * kBlockBytes));
-  const Result<BlockContents> contents =
-      co_await admission.get_session().read_blocks(blocks, QuorumRead::Mode::kData, admission.get_options());
-  if (!contents.ok()) co_return contents.status();
-  output = contents->data.empty() ? Buffer::allocate_zeroed(piece.length)
-                                  : contents->data.get_slice(piece.first_byte, piece.length);
-  co_return absl::OkStatus();
+  // The clone may be flattened, and its source deleted, between the two reads.
+  for (bool is_repeated = false;; is_repeated = true) {
+    Result<BlockContents> contents =
+        co_await admission.get_session().read_blocks(blocks, QuorumRead::Mode::kData, admission.get_options());
+    if (!contents.ok()) co_return contents.status();
+    if (source_) {
+      Result<Buffer> data = co_await source_->read_inherited(
+          {blocks, std::move(contents->data), list_inherited_ranges(contents->extents)}, piece.first_volume_block,
+          admission.get_options());
+      if (absl::IsDataLoss(data.status()) && !is_repeated) continue;
+      if (!data.ok()) co_return data.status();
+      contents->data = *std::move(data);
+    }
+    output = contents->data.empty() ? Buffer::allocate_zeroed(piece.length)
+                                    : contents->data.get_slice(piece.first_byte, piece.length);
+    co_return absl::OkStatus();
+  }
 }
 
 Task<Status> StripedVolume::write_piece(VolumeRequest& request, uint32_t shard_index, ShardWrite write,
@@ -118,6 +132,27 @@ Task<Status> StripedVolume::write_piece(VolumeRequest& request, uint32_t shard_i
   Status status = co_await operation;
   if (status.ok()) pool_->get_write_outage_time().reset();
   co_return status;
+}
+
+// The source is read between two attempts, so that its outage keeps no lock and no epoch of the clone.
+Task<Status> StripedVolume::write_partial_clone_piece(VolumeRequest& request, Piece piece, ShardWrite write) {
+  const Status status = co_await write_piece(request, piece.target.shard_index, write, piece.io_units);
+  if (status != make_inheritance_error()) co_return status;
+  FEDPOOL_COVER("clone.partial_write_reads_source");
+  write.source_data = Buffer::allocate_zeroed(write.blocks.size() * kBlockBytes);
+  Status source_status;
+  for (const BlockRange edge : write.list_edges()) {
+    const uint64_t block_offset = edge.begin - write.blocks.begin;
+    const Result<Buffer> data = co_await source_->read_inherited(
+        {edge, {}, {edge}}, piece.first_volume_block + block_offset,
+        {.deadline = get_request_deadline(), .is_above_rate = !request.pending.is_within_budget()});
+    source_status.Update(data.status());
+    if (data.ok()) replication::copy_blocks(*data, write.source_data, block_offset);
+  }
+  // As for a read, the source may no longer be needed.
+  if (!source_status.ok()) write.source_data = {};
+  const Status final_status = co_await write_piece(request, piece.target.shard_index, std::move(write), piece.io_units);
+  co_return final_status == make_inheritance_error() ? source_status : final_status;
 }
 
 Task<Result<Buffer>> StripedVolume::read(uint64_t offset, uint64_t length) {
@@ -170,14 +205,15 @@ Task<Status> StripedVolume::write_pieces(VolumeRequest& request, uint64_t offset
   const PieceLayout layout = make_piece_layout(offset, data.size(), /*is_write=*/true);
   return run_pieces(layout.piece_count, [this, &request, &data, layout](size_t index) {
     const Piece piece = get_piece(layout, index);
-    return write_piece(request, piece.target.shard_index,
-                       {piece.target.blocks, data.get_slice(piece.request_offset, piece.length), piece.first_byte},
-                       piece.io_units);
+    ShardWrite write{piece.target.blocks, data.get_slice(piece.request_offset, piece.length), piece.first_byte};
+    if (source_ && write.is_partial()) return write_partial_clone_piece(request, piece, std::move(write));
+    return write_piece(request, piece.target.shard_index, std::move(write), piece.io_units);
   });
 }
 
 // Members answer from memory, so the budget is not charged.
 Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, TimePoint deadline) {
+  if (source_ && !FEDPOOL_PLANTED_BUG("clone.trim_skips_unwritten")) co_return false;
   const Result<ShardSession*> session = co_await sessions_.open_session(range.shard_index, deadline);
   if (!session.ok()) co_return session.status();
   co_return co_await (*session)->is_unwritten(range.blocks, {deadline});
@@ -222,11 +258,29 @@ Task<Status> StripedVolume::write_zero_blocks(VolumeRequest& request, const std:
 }
 
 Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64_t offset, uint64_t length) {
+  co_return co_await resolve_allocation(offset, co_await describe_live_range(offset, length));
+}
+
+Task<Result<std::vector<AllocationExtent>>> StripedVolume::resolve_allocation(uint64_t offset,
+                                                                              Result<std::vector<KindExtent>> extents) {
+  if (extents.ok() && source_) extents = co_await source_->resolve_kinds(offset, *std::move(extents));
+  if (!extents.ok()) co_return extents.status();
+  std::vector<AllocationExtent> allocation;
+  for (const KindExtent& extent : *extents) {
+    const bool is_zero =
+        extent.kind == EntryKind::kZeros || (extent.is_inherited && FEDPOOL_PLANTED_BUG("clone.report_hole_as_zeros"));
+    if (allocation.empty() || allocation.back().is_zero != is_zero) allocation.push_back({0, is_zero});
+    allocation.back().length += extent.length;
+  }
+  co_return allocation;
+}
+
+Task<Result<std::vector<KindExtent>>> StripedVolume::describe_live_range(uint64_t offset, uint64_t length) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
   const ScopedIncrement in_progress(request_count_);
   std::optional<traffic::PendingRequest> pending;
   // Members answer from memory, so the budget is not charged. Their replies load the links and this thread.
-  const auto probe_shard = [&](ShardRange range) -> Task<Result<ExtentList>> {
+  const auto probe_shard = [&](ShardRange range) -> Task<Result<Locations>> {
     const uint64_t max_extent_count = std::min<uint64_t>(range.blocks.size(), replication::kMaxListedExtents);
     const auto permit = co_await acquire_read_permit(*pool_, sessions_.find_session(range.shard_index),
                                                      max_extent_count * sizeof(Extent));
@@ -240,9 +294,11 @@ Task<Result<std::vector<AllocationExtent>>> StripedVolume::get_allocation(uint64
     Result<BlockContents> contents =
         co_await (*session)->read_blocks(range.blocks, QuorumRead::Mode::kVersionsOnly, options);
     if (!contents.ok()) co_return contents.status();
-    co_return std::move(contents->extents);
+    Locations locations{{range.blocks}};
+    fill_from_live_blocks(locations, contents->extents, kMaxVersion);
+    co_return locations;
   };
-  Result<std::vector<AllocationExtent>> allocation = co_await describe_range(offset, length, probe_shard);
+  Result<std::vector<KindExtent>> allocation = co_await describe_range(offset, length, probe_shard);
   if (allocation.ok()) {
     pending->unlink();
   } else {
@@ -256,38 +312,43 @@ uint64_t StripedVolume::clip_described_length(uint64_t length) const {
   return std::min(length, kMaxAllocationStripes * map_.get_stripe_blocks() * kBlockBytes);
 }
 
-Task<Result<std::vector<AllocationExtent>>> StripedVolume::describe_range(
-    uint64_t offset, uint64_t length, std::function<Task<Result<ExtentList>>(ShardRange)> list_extents) {
+Task<Result<std::vector<KindExtent>>> StripedVolume::describe_range(
+    uint64_t offset, uint64_t length, std::function<Task<Result<Locations>>(ShardRange)> list_locations) {
   length = clip_described_length(length);
   const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
-  std::map<uint32_t, ExtentList> extents_by_shard;
-  size_t zero_shard_count = 0;
+  std::map<uint32_t, Locations> locations_by_shard;
+  std::set<EntryKind> kinds;
+  bool is_complete = true;
   const auto list_shard = [&](size_t index) -> Task<Status> {
-    Result<ExtentList> extents = co_await list_extents(ranges[index]);
-    if (!extents.ok()) co_return extents.status();
-    zero_shard_count +=
-        extents->back().blocks.end == ranges[index].blocks.end && std::ranges::all_of(*extents, &Extent::is_zero);
-    extents_by_shard[ranges[index].shard_index] = *std::move(extents);
+    Result<Locations> locations = co_await list_locations(ranges[index]);
+    if (!locations.ok()) co_return locations.status();
+    for (Location& location : *locations) {
+      if (location.kind == EntryKind::kInherited && !source_) location.kind = EntryKind::kZeros;
+      kinds.insert(location.kind);
+    }
+    is_complete &= locations->back().blocks.end == ranges[index].blocks.end;
+    locations_by_shard[ranges[index].shard_index] = *std::move(locations);
     co_return absl::OkStatus();
   };
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await run_until_failure(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, list_shard));
 
-  if (zero_shard_count == ranges.size()) co_return std::vector{AllocationExtent{length, true}};
-  std::vector<AllocationExtent> allocation;
+  if (is_complete && kinds.size() == 1) co_return std::vector{KindExtent{length, *kinds.begin()}};
+  std::vector<KindExtent> extents;
   for (uint64_t position = offset; position < offset + length;) {
     const uint64_t remaining_length = offset + length - position;
     const ShardRange stripe = map_.map_stripe(map_.clip_to_stripe(get_covering_blocks(position, remaining_length)));
-    const ExtentList& extents = extents_by_shard[stripe.shard_index];
-    if (stripe.blocks.begin >= extents.back().blocks.end) break;
-    const Extent extent = replication::find_extent(extents, stripe.blocks.begin);
+    const Locations& locations = locations_by_shard[stripe.shard_index];
+    const auto location = std::ranges::upper_bound(locations, stripe.blocks.begin, {},
+                                                   [](const Location& other) { return other.blocks.end; });
+    if (location == locations.end()) break;
     const uint64_t extent_length = std::min(
-        remaining_length, extent.blocks.intersect(stripe.blocks).size() * kBlockBytes - position % kBlockBytes);
-    if (allocation.empty() || allocation.back().is_zero != extent.is_zero) allocation.push_back({0, extent.is_zero});
-    allocation.back().length += extent_length;
+        remaining_length, location->blocks.intersect(stripe.blocks).size() * kBlockBytes - position % kBlockBytes);
+    if (extents.empty() || extents.back().kind != location->kind) extents.push_back({0, location->kind});
+    extents.back().length += extent_length;
     position += extent_length;
   }
-  co_return allocation;
+  co_return extents;
 }
 
 Status StripedVolume::check_range(uint64_t offset, uint64_t length) const {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/clone/clone_source.h"
 #include "client/volume.h"
 #include "client/volume/admission.h"
 #include "client/volume/unwritten_shard_finder.h"
@@ -15,14 +16,16 @@ namespace fedpool::client {
 class StripedVolume final : public Volume, public MapHolder {
  public:
   // `map` is from the pool's layout of `layout_revision`. `request_timeout` starts when the budget admits a request.
+  // `source` is null unless the volume is a clone.
   StripedVolume(std::shared_ptr<PoolSession> pool, VolumeId volume_id, VolumeMap map, uint64_t layout_revision,
-                Duration request_timeout)
+                Duration request_timeout, std::unique_ptr<CloneSource> source)
       : pool_(std::move(pool)),
         volume_id_(volume_id),
         traffic_(pool_->get_traffic(), volume_id),
         map_(std::move(map)),
         layout_revision_(layout_revision),
-        request_timeout_(request_timeout) {
+        request_timeout_(request_timeout),
+        source_(std::move(source)) {
     pool_->add_map_holder(*this);
   }
 
@@ -62,6 +65,7 @@ class StripedVolume final : public Volume, public MapHolder {
     uint64_t first_byte;      // Of the piece within its first block.
     uint64_t length;
     double io_units;
+    uint64_t first_volume_block;
   };
 
   // The bytes of a request, divided at the multiples of `piece_bytes`.
@@ -76,9 +80,16 @@ class StripedVolume final : public Volume, public MapHolder {
   [[nodiscard]] PieceLayout make_piece_layout(uint64_t offset, uint64_t length, bool is_write) const;
   [[nodiscard]] Piece get_piece(const PieceLayout& layout, size_t index) const;
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
-  // Describes a nonempty prefix of the range, given the extents of a nonempty prefix of its part in each shard.
-  Task<Result<std::vector<AllocationExtent>>> describe_range(
-      uint64_t offset, uint64_t length, std::function<Task<Result<ExtentList>>(ShardRange)> list_extents);
+  // Describes a nonempty prefix of the range, given the locations of a nonempty prefix of its part in each shard. Only
+  // a clone has extents of kInherited.
+  Task<Result<std::vector<KindExtent>>> describe_range(
+      uint64_t offset, uint64_t length, std::function<Task<Result<Locations>>(ShardRange)> list_locations);
+  Task<Result<std::vector<KindExtent>>> describe_live_range(uint64_t offset, uint64_t length);
+  // Returns a result of describe_range() as that of get_allocation().
+  Task<Result<std::vector<AllocationExtent>>> resolve_allocation(uint64_t offset,
+                                                                 Result<std::vector<KindExtent>> extents);
+  [[nodiscard]] CloneSource* find_source() const { return source_.get(); }
+  [[nodiscard]] const VolumeMap& get_map() const { return map_; }
   [[nodiscard]] PoolSession& get_pool() const { return *pool_; }
   [[nodiscard]] VolumeId get_volume_id() const { return volume_id_; }
   [[nodiscard]] TimePoint get_request_deadline() const { return pool_->get_runtime().get_time() + request_timeout_; }
@@ -100,6 +111,7 @@ class StripedVolume final : public Volume, public MapHolder {
   [[nodiscard]] uint64_t clip_described_length(uint64_t length) const;
   Task<Status> read_piece(VolumeRequest& request, Piece piece, Buffer& output);
   Task<Status> write_piece(VolumeRequest& request, uint32_t shard_index, ShardWrite write, double io_units);
+  Task<Status> write_partial_clone_piece(VolumeRequest& request, Piece piece, ShardWrite write);
   // The references must outlive the tasks.
   Task<Status> write_pieces(VolumeRequest& request, uint64_t offset, const Buffer& data);
   Task<Status> write_zero_blocks(VolumeRequest& request, const std::vector<ShardRange>& ranges);
@@ -115,7 +127,8 @@ class StripedVolume final : public Volume, public MapHolder {
   std::function<void(bool)> attachment_listener_;
   size_t request_count_ = 0;  // In progress.
   Duration request_timeout_;
-  ShardSessions sessions_{*pool_, volume_id_};
+  std::unique_ptr<CloneSource> source_;
+  ShardSessions sessions_{*pool_, volume_id_, /*is_clone=*/source_ != nullptr};
   UnwrittenShardFinder unwritten_shard_finder_{pool_->get_runtime(), map_,
                                                std::bind_front(&StripedVolume::is_unwritten, this)};
 };

@@ -10,6 +10,7 @@
 #include "base/quantity.h"
 #include "pool/manager/corruption_status.h"
 #include "pool/reconciler/shard_availability.h"
+#include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/snapshot_space.h"
 #include "pool/state/late_requests.h"
 #include "replication/member_identity.h"
@@ -377,6 +378,7 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
   status.set_name(state.get_header().name());
   *status.mutable_target() = state.get_target();
   *status.mutable_labels() = state.get_header().labels();
+  std::vector<std::string> orphan_names;
   for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
     proto::VolumeStatus& volume_status = *status.add_volumes();
     volume_status.set_name(volume.name());
@@ -386,7 +388,15 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
     volume_status.set_max_iops(volume.max_iops());
     volume_status.set_max_bandwidth(volume.max_bandwidth());
     if (volume.has_exclusive()) *volume_status.mutable_exclusive() = volume.exclusive();
+    if (volume.has_source()) *volume_status.mutable_source() = volume.source();
+    if (is_source_lost(state, volume)) orphan_names.push_back(volume.name());
     status.set_snapshot_count(status.snapshot_count() + volume.snapshots_size());
+  }
+  if (!orphan_names.empty()) {
+    status.add_warnings(
+        fmt::format("a recovery has expired the sources of these clones, so their unwritten blocks fail to read: {}; "
+                    "restore them from a backup, or delete them",
+                    format_name_list(orphan_names, kMaxListedNameCount)));
   }
   const ShardScan::Totals& totals = scan.get_totals();
   status.set_shard_count(totals.shard_count);

@@ -270,6 +270,7 @@ Task<Status> merge_member_layouts(ManagerContext& context, proto::PoolRecovery r
 
 Task<Status> commit_lost_members(ManagerContext& context, proto::PoolRecovery recovery, std::set<ServerId> lost_ids) {
   auto& remaining = *recovery.mutable_shards();
+  const uint64_t loss_revision = context.state.get_snapshot().revision();
   const auto make_command = [&] {
     proto::PoolCommand command;
     const auto& shards = context.state.get_shards();
@@ -279,6 +280,11 @@ Task<Status> commit_lost_members(ManagerContext& context, proto::PoolRecovery re
       if (std::cmp_greater_equal(index, shards.size()) || !shards[index].has_config()) continue;
       proto::ShardRecord& shard = *command.add_shards() = shards[index];
       *shard.mutable_config() = record_lost_members(shard.config(), lost_ids);
+      // The reader of a snapshot learns of its expiry from the config, before it can get a block without the writes.
+      if (remaining.rbegin()->may_lack_known_writes()) {
+        *shard.mutable_config() = replication::renew_config(shard.config());
+        shard.mutable_config()->set_loss_revision(loss_revision);
+      }
       shard.set_is_loss_accepted(true);
     }
     return command;

@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "base/quantity.h"
 #include "base/units.h"
+#include "pool/snapshots/clone_commands.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/control_block.h"
 #include "replication/volume_layout.h"
@@ -187,6 +188,7 @@ Result<proto::PoolCommand> make_delete_command(const ReplicatedState& state,
         "snapshot {}@{} is being created; repeat the command once that has ended", volume_name, snapshot->name()));
   }
   if (snapshot->is_held()) return make_hold_error(state, volume, *snapshot);
+  FEDPOOL_RETURN_IF_ERROR(check_no_clone(state, volume, snapshot->snapshot_id()));
   add_event(command, "snapshot_deleted", fmt::format("deleted snapshot {}@{}", volume.name(), snapshot->name()));
   snapshots.erase(snapshot);
   volume.set_removal_revision(get_next_revision(state));

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/quantity.h"
 #include "pool/manager/change_confirmation.h"
+#include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/snapshot_space.h"
 #include "replication/volume_layout.h"
 
@@ -28,6 +29,7 @@ constexpr Duration kLimitTimeout = 2s;
 constexpr Duration kAllowanceTimeout = 8s;
 // Also the time that members have to report the effect of an expiry.
 constexpr Duration kExpiryCheckInterval = 1s;
+constexpr Duration kCloneCheckInterval = 5s;
 constexpr Duration kSpacePollInterval = 100ms;
 
 }  // namespace
@@ -173,7 +175,11 @@ Task<> SnapshotManager::expire_snapshots() {
   while (true) {
     co_await sleep_for(context_.server.runtime, kExpiryCheckInterval);
     if (context_.needs_recovery()) continue;
-    if (!find_expendable_snapshot(state)) co_await snapshots_changed_.wait();
+    if (!find_expendable_snapshot(state)) {
+      // The deletion or flattening of a clone notifies nothing.
+      const bool has_clones = !list_clone_sources(state).empty();
+      co_await snapshots_changed_.wait_until(has_clones ? context_.get_time() + kCloneCheckInterval : TimePoint::max());
+    }
     if (!choose_expiring_snapshot(state, context_.observations)) continue;
     // The cleanups in progress may free enough. Later ones do not delay the expiry.
     const TimePoint deadline = context_.get_time() + kMaxCleanupRetryDelay;
@@ -236,6 +242,17 @@ ResponseTask<proto::DeleteSnapshotRequest> SnapshotManager::handle_request(proto
   FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
   FEDPOOL_CO_RETURN_IF_ERROR(status);
   proto::DeleteSnapshotRequest::Response response;
+  response.set_warning(*confirmation);
+  co_return response;
+}
+
+ResponseTask<proto::FlattenVolumeRequest> SnapshotManager::handle_request(proto::FlattenVolumeRequest request) {
+  const Status status = co_await commit_change_([&] { return make_flatten_command(context_.state, request); });
+  flatten_scheduler_.start_tasks();
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  const Confirmation confirmation = co_await confirm_catalog(context_);
+  FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
+  proto::FlattenVolumeRequest::Response response;
   response.set_warning(*confirmation);
   co_return response;
 }

@@ -6,6 +6,7 @@
 #include "base/task_scope.h"
 #include "pool/manager/manager_context.h"
 #include "pool/recovery.pb.h"
+#include "pool/snapshots/flatten_scheduler.h"
 #include "pool/snapshots/snapshot_commands.h"
 #include "pool/snapshots/task_dispatcher.h"
 
@@ -15,7 +16,7 @@ template <typename Request>
 concept SnapshotRequest =
     std::same_as<Request, proto::CreateSnapshotRequest> || std::same_as<Request, proto::DeleteSnapshotRequest> ||
     std::same_as<Request, proto::SetSnapshotHoldRequest> || std::same_as<Request, proto::PollTasksRequest> ||
-    std::same_as<Request, proto::FinishTaskRequest>;
+    std::same_as<Request, proto::FinishTaskRequest> || std::same_as<Request, proto::FlattenVolumeRequest>;
 
 // The part of a manager that creates, deletes and expires snapshots. See journal/snapshots.md.
 // Invariant: no task starts before a catalog with its revision is confirmed.
@@ -31,6 +32,7 @@ class SnapshotManager {
   ResponseTask<proto::CreateSnapshotRequest> handle_request(proto::CreateSnapshotRequest request);
   ResponseTask<proto::DeleteSnapshotRequest> handle_request(proto::DeleteSnapshotRequest request);
   ResponseTask<proto::SetSnapshotHoldRequest> handle_request(proto::SetSnapshotHoldRequest request);
+  ResponseTask<proto::FlattenVolumeRequest> handle_request(proto::FlattenVolumeRequest request);
   ResponseTask<proto::PollTasksRequest> handle_request(proto::PollTasksRequest request);
   ResponseTask<proto::FinishTaskRequest> handle_request(proto::FinishTaskRequest request);
   // Call before the shards of `recovery` continue without their lost members.
@@ -55,6 +57,7 @@ class SnapshotManager {
   ManagerContext& context_;
   ChangeCommitter commit_change_;
   TaskDispatcher dispatcher_;
+  FlattenScheduler flatten_scheduler_{context_, dispatcher_};
   // The volumes with a creation in progress. A shard would refuse the older of two cuts that arrive out of order.
   VolumeIds locked_ids_;
   Condition volumes_unlocked_{context_.server.runtime};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/units.h"
+#include "pool/snapshots/clone_commands.h"
 #include "pool/state/volume_allocation.h"
 
 namespace fedpool::pool {
@@ -80,10 +81,13 @@ bool is_snapshot_limit_reached(const ReplicatedState& state, const Observations&
 
 std::optional<SnapshotRef> find_expendable_snapshot(const ReplicatedState& state, std::optional<uint32_t> shard_index) {
   std::optional<SnapshotRef> oldest;
+  std::optional<CloneSources> clone_sources;
   for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
     const auto first = std::ranges::find(volume.snapshots(), VolumeSnapshot::READY, &VolumeSnapshot::state);
     if (first == volume.snapshots().end() || !first->is_expendable() || first->is_held()) continue;
     if (oldest && oldest->snapshot_id <= first->snapshot_id()) continue;
+    if (!clone_sources) clone_sources = list_clone_sources(state);
+    if (clone_sources->contains({VolumeId{volume.volume_id()}, first->snapshot_id()})) continue;
     if (!shard_index || count_shard_blocks(volume, *shard_index) > 0)
       oldest = {VolumeId{volume.volume_id()}, first->snapshot_id()};
   }

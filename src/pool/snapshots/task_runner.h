@@ -19,6 +19,7 @@ class TaskRunner {
   // A CUT succeeds only if this call has itself committed the cuts of one instant to every shard.
   // A CLEANUP succeeds only if every shard has committed a control block with at least the task's revision, and with
   // only visible cuts.
+  // A FLATTEN succeeds only if the clone inherits no block. It changes no control block.
   virtual Task<Status> run_task(const proto::SnapshotTask& task) = 0;
 };
 

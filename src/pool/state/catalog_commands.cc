@@ -8,6 +8,7 @@
 #include "base/credential_identity.h"
 #include "base/names.h"
 #include "base/quantity.h"
+#include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/snapshot_commands.h"
 #include "pool/state/labels.h"
 #include "pool/state/shard_plan.h"
@@ -331,8 +332,14 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   volume.set_stripe_blocks(
       choose_stripe_bytes(*size_bytes, header.target().capacity_bytes(), count_planned_shards(state.get_plan())) /
       kBlockBytes);
-  proto::PoolCommand command = make_header_command(
-      state, "volume_created", fmt::format("created volume {} with {}", request.name(), format_size(*size_bytes)));
+  std::string message = fmt::format("created volume {} with {}", request.name(), format_size(*size_bytes));
+  if (request.has_source()) {
+    const Result<proto::VolumeSource> source = resolve_source(state, request.source(), *size_bytes);
+    FEDPOOL_RETURN_IF_ERROR(source.status());
+    *volume.mutable_source() = *source;
+    message += fmt::format(" as a clone of {}@{}", source->volume_name(), source->snapshot_name());
+  }
+  proto::PoolCommand command = make_header_command(state, "volume_created", std::move(message));
   command.mutable_header()->set_next_volume_id(header.next_volume_id() + 1);
   record_request(command, request.request_id());
   // Stripes of one block always fit the free bytes, but smaller stripes never need fewer objects.
@@ -390,6 +397,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   const proto::VolumeLayout* volume = find_requested_volume(state, request);
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
   FEDPOOL_RETURN_IF_ERROR(check_no_hold(state, *volume));
+  FEDPOOL_RETURN_IF_ERROR(check_no_clone(state, *volume));
   proto::PoolCommand command = make_header_command(state, "volume_deleted", "deleted volume " + request.name());
   command.add_deleted_volume_ids(volume->volume_id());
   maybe_repeat_plan(state, *volume, command);

@@ -151,6 +151,14 @@ TimePoint CheckedVolume::get_start_time(uint64_t value) const {
   return start_times_[value];
 }
 
+void CheckedVolume::inherit_last_read(const CheckedVolume& source) {
+  start_times_ = source.start_times_;
+  HistoryOperation contents = source.history_.back();
+  contents.kind = Kind::kWrite;
+  contents.client = "source";
+  history_ = split_at_blocks({&contents, 1});
+}
+
 ConnectionRecord& CheckedVolume::add_connection(ConnectionRecord record) {
   record.index = connections_.size() + 1;
   return connections_.emplace_back(std::move(record));
@@ -297,9 +305,10 @@ bool CheckedVolume::was_block_stored(uint64_t block, int64_t time) const {
   return false;
 }
 
-// A gateway stores no tombstone for a block that no member has.
+// A gateway stores no tombstone for a block that no member has, except in a clone.
 bool CheckedVolume::is_zeroing_of_empty_block(const HistoryOperation& write, uint64_t sector) const {
   const uint64_t first_sector = sector - sector % kSectorsPerBlock;
+  if (layout_.has_source()) return false;
   if (write.values.front() != 0 || was_block_stored(sector / kSectorsPerBlock, write.start_time)) return false;
   return std::ranges::none_of(history_, [&](const HistoryOperation& other) {
     return other.kind == Kind::kWrite && other.values.front() != 0 && other.end_time <= write.start_time &&

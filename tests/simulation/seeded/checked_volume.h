@@ -43,6 +43,8 @@ class CheckedVolume {
   ConnectionRecord& add_connection(ConnectionRecord record);
   // Adds a read that the caller has made itself.
   void add_read(HistoryOperation read) { history_.push_back(std::move(read)); }
+  // Starts the history of this clone with the last operation of `source`, which must be a read of all its blocks.
+  void inherit_last_read(const CheckedVolume& source);
   void check_history();
   // Returns when the write of `value` started, or the start of the run for zeros.
   [[nodiscard]] TimePoint get_start_time(uint64_t value) const;

@@ -126,6 +126,7 @@ int main(int argument_count, char** arguments) {
                                                                {"full_disks", kFullDisks},
                                                                {"log_devices", kLogDevices},
                                                                {"snapshots", kSnapshots},
+                                                               {"clones", kClones},
                                                                {"exclusive", kExclusive},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},

@@ -9,6 +9,7 @@
 
 namespace fedpool::simulation {
 
+class CloneWorkload;
 class SnapshotWorkload;
 
 // A disk has lost what it stored between two times.
@@ -85,6 +86,8 @@ struct RunContext {
   size_t client_count = 0;
   // Null unless the scenario has snapshots.
   SnapshotWorkload* snapshots = nullptr;
+  // Null unless the scenario has clones.
+  CloneWorkload* clones = nullptr;
   // Notified shortly before a fault starts, and when it ends.
   Condition fault_changed{simulation};
 };

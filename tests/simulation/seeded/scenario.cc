@@ -161,6 +161,12 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       plan_second_volume(scenario, random);
       scenario.has_snapshots = true;
       return;
+    case Focus::kClones:
+      plan_second_volume(scenario, random);
+      scenario.has_snapshots = random.draw_bool(0.5);
+      scenario.clone_count = draw_value(random, {1, 1, 1, 2, 2, 4});
+      scenario.pools[0].capacity_bytes += scenario.clone_count * kMaxCloneBytes;
+      return;
     case Focus::kExclusive:
       plan_second_volume(scenario, random);
       scenario.has_exclusive_volume = true;
@@ -403,6 +409,7 @@ std::string describe_scenario(const Scenario& scenario) {
   if (!scenario.cluster.write_cost) text += " true_write_cost";
   if (scenario.cluster.declared_link_bytes_per_second > 0) text += " link_rate";
   if (scenario.has_snapshots) text += " snapshots";
+  if (scenario.clone_count > 0) text += fmt::format(" clone_count={}", scenario.clone_count);
   if (scenario.has_exclusive_volume) text += " exclusive";
   if (scenario.has_front_ends) text += " front_ends";
   if (scenario.trusts_host_records) text += " trusts_host_records";

@@ -47,6 +47,7 @@ enum class Focus {
   kLargeVolumes,    // Shards with more extents than one listing or one fence reply holds.
   kFullDisks,       // Full volumes with only the undo space of sold-out servers, and gateways that crash.
   kLogDevices,      // Every server has a log device, which disk faults hit by itself too.
+  kClones,          // As kSnapshots, with a tree of clones that are flattened, and often no other snapshots.
   kSnapshots,       // Snapshots of two volumes are created, read and deleted, in a scenario of another focus.
   kExclusive,       // Gateways compete for an exclusive volume, in a scenario of another focus.
 };
@@ -79,6 +80,7 @@ enum class OutageStep {
 };
 
 inline constexpr uint64_t kSecondVolumeBytes = 128 * kBlockBytes;
+inline constexpr uint64_t kMaxCloneBytes = 160 * kBlockBytes;
 
 // The parameters that a seed draws before its run starts.
 struct Scenario {
@@ -105,7 +107,8 @@ struct Scenario {
   bool is_large_fleet = false;
   // Whether clients also connect to the front ends of the gateways.
   bool has_front_ends = false;
-  // With either, the first pool has a second volume.
+  // With any of these, the first pool has a second volume.
+  size_t clone_count = 0;
   bool has_snapshots = false;
   bool has_exclusive_volume = false;
   // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.

@@ -5,6 +5,7 @@
 #include "consensus/raft_config.h"
 #include "simulation/seeded/availability.h"
 #include "simulation/seeded/block_loss.h"
+#include "simulation/seeded/clone_workload.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/exclusive_workload.h"
 #include "simulation/seeded/fault_injector.h"
@@ -27,12 +28,13 @@ class SeedRun {
     if (const uint64_t request_blocks = context_.scenario.prefill_request_blocks) {
       cluster_.run_task(workloads_.front().write_cold_blocks(cluster_.get_gateways().front(), request_blocks, 16));
     }
-    if (context_.scenario.has_snapshots) start_snapshots();
+    if (context_.scenario.has_snapshots || context_.scenario.clone_count > 0) start_snapshots();
     if (context_.scenario.has_exclusive_volume) exclusive_.emplace(context_);
     for (SimulatedGateway& gateway : cluster_.get_gateways()) {
       gateway.run_at_each_start([this, &gateway] {
         for (Workload& workload : workloads_) workload.start_tenants(gateway);
         if (snapshots_) snapshots_->start_readers(gateway);
+        if (clones_) clones_->attach_clones(gateway);
         if (exclusive_) exclusive_->start_client(gateway);
       });
     }
@@ -56,6 +58,8 @@ class SeedRun {
     }
     run_permanent_losses();
     if (snapshots_) snapshots_->check_final_contents();
+    const bool has_source = clones_ && !clones_->remove_sources();
+    if (snapshots_ && !has_source) snapshots_->check_empty_slots();
     if (exclusive_) exclusive_->check_final_contents();
     for (Workload& workload : workloads_) check_final_contents(workload);
     if (context_.random.draw_bool(0.2)) delete_pools();
@@ -113,7 +117,8 @@ class SeedRun {
     FEDPOOL_CHECK(status.ok(), "liveness: failed creation of a volume in a healthy pool: {}", status.ToString());
     cluster_.advance_time(100ms);
     workloads_.emplace_back(context_, pool_id, kName);
-    context_.snapshots = &snapshots_.emplace(context_, workloads_, pool_id);
+    if (context_.scenario.clone_count > 0) context_.clones = &clones_.emplace(context_, workloads_);
+    if (context_.scenario.has_snapshots) context_.snapshots = &snapshots_.emplace(context_, workloads_, pool_id);
   }
 
   void check_histories() {
@@ -203,6 +208,7 @@ class SeedRun {
       cluster_.advance_time(1us);
       const TenantRequest request = TenantRequest::cover_blocks(type, blocks);
       const Status status = cluster_.run_task(volume.run_request(gateway, request));
+      if (type == kRead && clones_ && clones_->is_accepted_loss(volume, status)) return;
       FEDPOOL_CHECK(status.ok(), "liveness: failed request in a healthy pool: {} on {}", status.ToString(),
                     gateway.get_process().get_name());
     };
@@ -219,7 +225,7 @@ class SeedRun {
     context_.copy_counts.clear_acknowledgments();
     for (const auto& [pool_id, pool] : std::exchange(context_.pools, {})) {
       // The clients of a gateway that has lost power count as attached until 30 s after its link has timed out.
-      const bool has_clients = context_.scenario.has_front_ends || context_.scenario.has_snapshots;
+      const bool has_clients = context_.scenario.has_front_ends || context_.scenario.has_snapshots || clones_;
       const TimePoint deadline = context_.simulation.get_time() + (has_clients ? 100s : 0s);
       Status status;
       while (absl::IsFailedPrecondition(status = cluster_.run_task(cluster_.get_admin().delete_pool(pool.name))) &&
@@ -234,6 +240,7 @@ class SeedRun {
   RunContext context_;
   SimulatedCluster& cluster_ = context_.cluster;
   std::list<Workload> workloads_;
+  std::optional<CloneWorkload> clones_;
   std::optional<SnapshotWorkload> snapshots_;
   std::optional<ExclusiveWorkload> exclusive_;
   TaskScope clients_;

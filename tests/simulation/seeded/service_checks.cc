@@ -7,6 +7,7 @@
 #include "runtime/parallel.h"
 #include "simulation/seeded/availability.h"
 #include "simulation/seeded/block_loss.h"
+#include "simulation/seeded/clone_workload.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/snapshot_workload.h"
 
@@ -15,16 +16,24 @@ namespace {
 
 using Type = TenantRequest::Type;
 
+bool is_source_lost(const RunContext& context, const CheckedVolume& volume, const Status& status) {
+  return context.clones != nullptr && context.clones->is_accepted_loss(volume, status);
+}
+
 void check_required_read(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
   const PoolId pool_id = volume.get_pool_id();
   const uint32_t shard_index = volume.map_block(block).shard_index;
   if (!must_serve_reads(context, gateway, pool_id, shard_index)) return;
+  const auto may_lack_source = [&] {
+    return context.clones != nullptr && context.clones->may_lack_source(gateway, volume, block);
+  };
+  if (may_lack_source()) return;
   FEDPOOL_COVER("lasting.majority_read");
   if (context.cluster.find_manager(pool_id) == nullptr) FEDPOOL_COVER("lasting.read_without_manager");
   const Status status = context.cluster.run_task(
       volume.run_request(gateway, TenantRequest::cover_blocks(Type::kRead, {block, block + 1})));
   if (status.ok() && context.snapshots != nullptr) context.snapshots->check_required_read(gateway, volume, block);
-  if (status.ok()) return;
+  if (status.ok() || is_source_lost(context, volume, status) || may_lack_source()) return;
   const auto& volumes = context.control_plane.get_layouts().at(pool_id).volumes();
   const VolumeId volume_id{std::ranges::find(volumes, volume.get_name(), &proto::VolumeLayout::name)->volume_id()};
   std::vector<const SimulatedServer*> damaged_servers = list_servers_with_lost_block(
@@ -53,7 +62,8 @@ Status write_shards(RunContext& context, SimulatedGateway& gateway, CheckedVolum
 
 Status scan_volume(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume) {
   const TenantRequest scan = TenantRequest::cover_blocks(Type::kRead, {0, volume.get_block_count()});
-  return context.cluster.run_task(volume.run_request(gateway, scan));
+  const Status status = context.cluster.run_task(volume.run_request(gateway, scan));
+  return is_source_lost(context, volume, status) ? absl::OkStatus() : status;
 }
 
 // Whether the operator reaches a voter, a member or a replica of the directory. No other server knows of the pool.

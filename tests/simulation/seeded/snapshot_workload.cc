@@ -9,6 +9,7 @@
 #include "replication/control_block.h"
 #include "replication/volume_layout.h"
 #include "simulation/seeded/availability.h"
+#include "simulation/seeded/clone_workload.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/random_choices.h"
 
@@ -51,6 +52,8 @@ std::vector<SnapshotWorkload::Target*> SnapshotWorkload::list_remaining_targets(
 // Whether `status` is due to a confirmed recovery that has expired or lost the record, after the destruction of disks
 // that may have been a write quorum of one of the volume's shards.
 bool SnapshotWorkload::is_accepted_loss(const Target& target, const Status& status) const {
+  if (context_.clones != nullptr && context_.clones->is_accepted_loss(target.workload->get_volume(), status))
+    return true;
   if (!absl::IsNotFound(status) || !context_.recovery_times.contains(pool_id_)) return false;
   const auto& volumes = context_.control_plane.get_layouts().at(pool_id_).volumes();
   const auto volume = std::ranges::find(volumes, target.workload->get_volume().get_name(), &proto::VolumeLayout::name);
@@ -355,7 +358,6 @@ void SnapshotWorkload::check_final_contents() {
   read_remaining_snapshots();
   record_images();
   delete_snapshots(1);
-  check_empty_slots();
 }
 
 }  // namespace fedpool::simulation

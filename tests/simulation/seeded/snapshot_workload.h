@@ -23,6 +23,8 @@ class SnapshotWorkload {
   void check_required_read(SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block);
   // Requires a healthy pool. Reads every snapshot whole, and deletes them all.
   void check_final_contents();
+  // Requires that the pool has no snapshot.
+  void check_empty_slots();
 
  private:
   // One name in one volume.
@@ -67,7 +69,6 @@ class SnapshotWorkload {
   void check_unchanged_blocks() const;
   void read_remaining_snapshots();
   void wait_for_cleanup();
-  void check_empty_slots();
   [[nodiscard]] bool is_accepted_loss(const Target& target, const Status& status) const;
   [[nodiscard]] std::vector<Target*> list_remaining_targets();
   [[nodiscard]] consensus::LeaderClient make_manager_client() const;

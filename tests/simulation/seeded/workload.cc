@@ -141,6 +141,11 @@ TenantRequest Workload::draw_request(bool is_write) {
   const uint64_t first_block = hot_range.begin + random_.draw_below(hot_range.size());
   BlockRange blocks = hot_range.intersect({first_block, first_block + draw_value(random_, {1, 1, 1, 2, 3, 6})});
   if (!is_write && random_.draw_bool(0.2)) blocks = hot_range;
+  // The hot blocks of a clone are soon all written.
+  if (context_.scenario.clone_count > 0 && random_.draw_bool(0.4)) {
+    blocks.begin = random_.draw_below(volume_.get_block_count());
+    blocks.end = std::min(volume_.get_block_count(), blocks.begin + draw_value(random_, {1, 1, 2, is_write ? 3 : 20}));
+  }
   if (random_.draw_bool(type == Type::kWriteZeroes ? 0.02 : 0.002)) {
     blocks.end = std::min(volume_.get_block_count(), blocks.end + random_.draw_below(300));
   }

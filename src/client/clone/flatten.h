@@ -1,0 +1,11 @@
+#pragma once
+
+#include "client/volume/striped_volume.h"
+
+namespace fedpool::client {
+
+// Stores the contents of each block that the clone `volume` inherits: data as data, and zeros as zero extents. It
+// yields to tenants, never replaces one of their writes, and may run twice or be cancelled.
+Task<Status> flatten_volume(StripedVolume& volume);
+
+}  // namespace fedpool::client

@@ -1,0 +1,78 @@
+#include "pool/snapshots/flatten_scheduler.h"
+
+#include "base/backoff.h"
+#include "base/log.h"
+#include "pool/snapshots/clone_commands.h"
+
+namespace fedpool::pool {
+namespace {
+
+constexpr size_t kMaxTaskCount = 4;
+// A task fails by itself when it makes no progress, and the next one skips what it has written.
+constexpr Duration kTaskTimeout = 24h;
+constexpr Duration kMinRetryDelay = 1s;
+constexpr Duration kMaxRetryDelay = 1min;
+
+}  // namespace
+
+FlattenScheduler::FlattenScheduler(ManagerContext& context, TaskDispatcher& dispatcher)
+    : context_(context), dispatcher_(dispatcher) {
+  tasks_.spawn(resume_tasks());
+}
+
+Task<> FlattenScheduler::resume_tasks() {
+  co_await sleep_for(context_.server.runtime, 0s);  // The constructor runs inside the group's callback.
+  while (context_.needs_recovery()) co_await context_.changed.wait();
+  start_tasks();
+}
+
+void FlattenScheduler::start_tasks() {
+  for (const proto::VolumeLayout& volume : context_.state.get_snapshot().volumes()) {
+    const VolumeId volume_id{volume.volume_id()};
+    if (volume.source().state() == proto::VolumeSource::FLATTENING && started_ids_.insert(volume_id).second)
+      tasks_.spawn(flatten_volume(volume_id));
+  }
+}
+
+bool FlattenScheduler::is_task_due(VolumeId volume_id) const {
+  const proto::VolumeLayout* volume = context_.state.find_volume(volume_id);
+  return context_.state.get_phase() == proto::PoolHeader::ACTIVE && !context_.needs_recovery() && volume != nullptr &&
+         volume->source().state() == proto::VolumeSource::FLATTENING && !is_source_lost(context_.state, *volume);
+}
+
+Task<> FlattenScheduler::flatten_volume(VolumeId volume_id) {
+  Runtime& runtime = context_.server.runtime;
+  co_await sleep_for(runtime, 0s);  // The caller is iterating over the state.
+  for (int failure_count = 0; is_task_due(volume_id); ++failure_count) {
+    // A gateway that reaches the manager may be unable to reach a shard.
+    const Status status = co_await run_task(volume_id, /*may_use_gateway=*/failure_count % 3 != 2);
+    if (status.ok()) continue;
+    log_warning("pool {}: cannot flatten volume_id={}: {}", context_.state.get_header().name(), to_number(volume_id),
+                get_message(status));
+    co_await sleep_for(runtime,
+                       runtime.get_random().add_jitter(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count)));
+  }
+  started_ids_.erase(volume_id);
+}
+
+Task<Status> FlattenScheduler::run_task(VolumeId volume_id, bool may_use_gateway) {
+  while (task_count_ >= kMaxTaskCount) co_await task_ended_.wait();
+  ++task_count_;
+  // Only the end of the manager cancels this task, so the count needs no guard.
+  Status status;
+  if (is_task_due(volume_id)) {
+    proto::SnapshotTask task;
+    task.set_pool_id(context_.state.get_header().pool_id());
+    task.set_pool_name(context_.state.get_header().name());
+    task.set_kind(proto::SnapshotTask::FLATTEN);
+    *task.add_volumes() = *context_.state.find_volume(volume_id);
+    status = co_await dispatcher_.run_task(task, may_use_gateway, kTaskTimeout);
+    if (status.ok())
+      status = co_await context_.log.commit_command([&] { return make_flattened_command(context_.state, volume_id); });
+  }
+  --task_count_;
+  task_ended_.notify_one();
+  co_return status;
+}
+
+}  // namespace fedpool::pool

@@ -1,0 +1,159 @@
+#include "simulation/seeded/clone_workload.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
+
+#include <ranges>
+
+#include "base/log.h"
+#include "base/test_hooks.h"
+#include "replication/volume_layout.h"
+#include "runtime/timeout.h"
+#include "simulation/seeded/availability.h"
+#include "simulation/seeded/random_choices.h"
+
+namespace fedpool::simulation {
+namespace {
+
+constexpr Duration kFlattenTimeout = 10min;
+
+Task<> attach_volume(SimulatedGateway& gateway, std::string pool_name, std::string volume_name) {
+  const Result<client::Volume*> volume = co_await gateway.get_open_volume(pool_name, volume_name);
+  if (!volume.ok()) co_return;
+  (*volume)->add_connection();
+  const absl::Cleanup detach_volume = [&] { (*volume)->remove_connection(); };
+  co_await sleep_until(gateway.get_process(), TimePoint::max());
+}
+
+void check_setup(const Status& status) {
+  FEDPOOL_CHECK(status.ok(), "liveness: failed cloning in a healthy pool: {}", status.ToString());
+}
+
+}  // namespace
+
+CloneWorkload::CloneWorkload(RunContext& context, std::list<Workload>& workloads)
+    : context_(context), pool_id_(workloads.back().get_volume().get_pool_id()) {
+  std::vector<Workload*> sources{&workloads.back()};
+  while (clones_.size() < context_.scenario.clone_count) {
+    add_clone(workloads, *(random_.draw_bool(0.7) ? sources.back() : draw_element(random_, sources)));
+    sources.push_back(&workloads.back());
+  }
+  operator_.spawn(run_operator());
+}
+
+void CloneWorkload::add_clone(std::list<Workload>& workloads, Workload& source) {
+  SimulatedCluster& cluster = context_.cluster;
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  CheckedVolume& volume = source.get_volume();
+  const auto run_request = [&](TenantRequest request) {
+    cluster.advance_time(1us);
+    check_setup(cluster.run_task(volume.run_request(gateway, request)));
+  };
+  for (size_t count = clones_.empty() ? 6 : 1; count > 0; --count) {
+    const uint64_t begin = random_.draw_below(volume.get_block_count());
+    run_request(TenantRequest::cover_blocks(TenantRequest::Type::kWrite,
+                                            {begin, std::min(begin + 32, volume.get_block_count())}));
+  }
+  for (size_t count = draw_between(random_, 0, 12); count > 0; --count) run_request(source.draw_request(true));
+  run_request(TenantRequest::cover_blocks(TenantRequest::Type::kRead, {0, volume.get_block_count()}));
+
+  const std::string name = fmt::format("clone-{}", clones_.size());
+  const ExportName snapshot_name{.pool_name = pool_name_, .volume_name = volume.get_name(), .snapshot_name = name};
+  admin::AdminClient& admin = cluster.get_admin();
+  check_setup(cluster.run_task(admin.create_snapshots({snapshot_name}, /*is_expendable=*/false)).status());
+  const uint64_t size_bytes = random_.draw_bool(0.3) ? kMaxCloneBytes : volume.get_block_count() * kBlockBytes;
+  check_setup(cluster.run_task(admin.clone_volume(snapshot_name, pool_name_, name, size_bytes)).status());
+  cluster.advance_time(100ms);
+  CheckedVolume& clone = workloads.emplace_back(context_, pool_id_, name).get_volume();
+  clone.inherit_last_read(volume);
+  clones_.push_back({&workloads.back(), &clone, &volume, snapshot_name});
+}
+
+void CloneWorkload::attach_clones(SimulatedGateway& gateway) {
+  for (const Clone& clone : clones_) {
+    if (random_.draw_bool(0.4)) gateway.get_tasks().spawn(attach_volume(gateway, pool_name_, clone.volume->get_name()));
+  }
+}
+
+std::vector<const CloneWorkload::Clone*> CloneWorkload::list_ancestors(const CheckedVolume& volume) const {
+  std::vector<const Clone*> ancestors;
+  for (const Clone& clone : std::views::reverse(clones_)) {
+    if (clone.volume == (ancestors.empty() ? &volume : ancestors.back()->source)) ancestors.push_back(&clone);
+  }
+  return ancestors;
+}
+
+bool CloneWorkload::may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block) const {
+  return std::ranges::any_of(list_ancestors(volume), [&](const Clone* clone) {
+    // As for a snapshot, the reachable copies of its address may be corrupt.
+    return block < clone->source->get_block_count() &&
+           (!context_.corrupted_server_names.empty() ||
+            !must_serve_reads(context_, gateway, pool_id_, clone->source->map_block(block).shard_index));
+  });
+}
+
+bool CloneWorkload::is_accepted_loss(const CheckedVolume& volume, const Status& status) const {
+  if (!context_.recovery_times.contains(pool_id_)) return false;
+  if (!absl::IsDataLoss(status) && !absl::IsFailedPrecondition(status)) return false;
+  const auto& volumes = context_.control_plane.get_layouts().at(pool_id_).volumes();
+  return std::ranges::any_of(list_ancestors(volume), [&](const Clone* clone) {
+    const auto source = std::ranges::find(volumes, clone->source->get_name(), &proto::VolumeLayout::name);
+    const auto record =
+        std::ranges::find(source->snapshots(), clone->snapshot_name.snapshot_name, &proto::VolumeSnapshot::name);
+    return (record == source->snapshots().end() || record->state() == proto::VolumeSnapshot::EXPIRED) &&
+           std::ranges::any_of(replication::list_volume_shards(*source),
+                               [&](uint32_t index) { return context_.permitted_losses.contains({pool_id_, index}); });
+  });
+}
+
+Task<> CloneWorkload::run_operator() {
+  const Duration interval = context_.scenario.fault_phase_duration / draw_between(random_, 2, 12) + 100ms;
+  for (size_t count = draw_between(random_, 0, 12); count > 0; --count) {
+    co_await context_.fault_changed.wait_for(random_.add_jitter(interval));
+    co_await sleep_for(context_.simulation, draw_log_uniform(random_, 10us, 200ms));
+    Clone& clone = draw_element(random_, clones_);
+    if (!clone.may_be_flattened && random_.draw_bool(0.4)) {
+      std::ignore = co_await run_with_timeout(context_.simulation, interval, flatten_clone(clone));
+    }
+    (co_await delete_source(clone)).IgnoreError();
+  }
+}
+
+Task<Status> CloneWorkload::flatten_clone(Clone& clone) {
+  clone.may_be_flattened = true;
+  for (SimulatedGateway& gateway : context_.cluster.get_gateways())
+    clone.workload->start_burst(gateway, draw_between(random_, 0, 80), 0.6);
+  const Status status =
+      co_await context_.cluster.get_admin().flatten_volume(pool_name_, clone.volume->get_name(), /*waits=*/true);
+  log_info("flatten {}: {}", clone.volume->get_name(), status.ToString());
+  co_return status;
+}
+
+Task<Status> CloneWorkload::delete_source(Clone& clone) {
+  const Status status = co_await context_.cluster.get_admin().delete_snapshot(clone.snapshot_name);
+  log_info("delete {}: {}", clone.snapshot_name.to_string(), status.ToString());
+  if (status.ok()) FEDPOOL_COVER("clone.source_deleted");
+  FEDPOOL_CHECK(!status.ok() || clone.may_be_flattened || context_.recovery_times.contains(pool_id_),
+                "lost source: {} was deleted before its clone was flattened", clone.snapshot_name.to_string());
+  co_return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
+bool CloneWorkload::remove_sources() {
+  bool is_complete = true;
+  operator_.cancel_all();
+  SimulatedCluster& cluster = context_.cluster;
+  for (Clone& clone : std::views::reverse(clones_)) {
+    const Status status = cluster.run_task(run_with_timeout(context_.simulation, kFlattenTimeout, flatten_clone(clone)))
+                              .value_or(absl::DeadlineExceededError("it has not ended"));
+    FEDPOOL_CHECK(status.ok() || is_accepted_loss(*clone.volume, status),
+                  "liveness: failed flattening in a healthy pool: {}", status.ToString());
+    is_complete &= status.ok();
+    if (!status.ok()) continue;
+    const Status deletion = cluster.run_task(delete_source(clone));
+    FEDPOOL_CHECK(deletion.ok() || !is_complete, "liveness: failed deletion of a source in a healthy pool: {}",
+                  deletion.ToString());
+  }
+  return is_complete;
+}
+
+}  // namespace fedpool::simulation

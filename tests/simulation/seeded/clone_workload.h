@@ -1,0 +1,52 @@
+#pragma once
+
+#include <list>
+
+#include "simulation/seeded/workload.h"
+
+namespace fedpool::simulation {
+
+// A tree of clones below one volume, each with the tenants of an ordinary volume, and an operator who flattens them and
+// tries to delete their sources. The history of a clone starts with the contents that its source had, so the check of
+// linearizability proves that it equals its source plus its writes.
+class CloneWorkload {
+ public:
+  // Adds the clones of the last of `workloads` to them. They must outlive this object.
+  CloneWorkload(RunContext& context, std::list<Workload>& workloads);
+
+  // The gateway may then run the flattening.
+  void attach_clones(SimulatedGateway& gateway);
+  // Whether a read of `block` may need a shard of a source that `gateway` need not be able to read.
+  [[nodiscard]] bool may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block) const;
+  // Whether `status` is due to a confirmed recovery that has expired a source of `volume`, after the destruction of
+  // disks that may have been a write quorum of one of that source's shards.
+  [[nodiscard]] bool is_accepted_loss(const CheckedVolume& volume, const Status& status) const;
+  // Requires a healthy pool, and that the clones have no snapshots but the sources. Flattens the clones, and deletes
+  // their sources. Returns false if a recovery has prevented that.
+  bool remove_sources();
+
+ private:
+  struct Clone {
+    Workload* workload = nullptr;
+    CheckedVolume* volume = nullptr;
+    CheckedVolume* source = nullptr;
+    ExportName snapshot_name;
+    bool may_be_flattened = false;
+  };
+
+  void add_clone(std::list<Workload>& workloads, Workload& source);
+  // Returns the source of `volume`, the source of that, and so on.
+  [[nodiscard]] std::vector<const Clone*> list_ancestors(const CheckedVolume& volume) const;
+  Task<> run_operator();
+  Task<Status> flatten_clone(Clone& clone);
+  Task<Status> delete_source(Clone& clone);
+
+  RunContext& context_;
+  Random& random_ = context_.random;
+  PoolId pool_id_;
+  std::string pool_name_ = context_.pools.at(pool_id_).name;
+  std::deque<Clone> clones_;  // Each follows the clone that is its source.
+  TaskScope operator_;
+};
+
+}  // namespace fedpool::simulation

@@ -91,6 +91,21 @@ def run_server_with_host(cluster: LocalCluster, host: str) -> Iterator[subproces
                 server.kill()
 
 
+def check_clone_operations(api: ApiClient, snapshot_path: str) -> None:
+    path = "pools/db/volumes/copy"
+    api.send_request("PUT", f"{snapshot_path}/clones/copy", {"size_bytes": 4096}, expected_status=400)
+    api.send_request("PUT", f"{snapshot_path}/clones/copy", {"max_iops": 50}, expected_status=201)
+    api.send_request("PUT", f"{snapshot_path}/clones/copy", expected_status=200)
+    api.send_request("PUT", f"{snapshot_path}/clones/disk", expected_status=409)
+    clone = api.send_request("GET", path)
+    assert (clone["source"], clone["source_state"], clone["max_iops"]) == ("db/disk@first", "linked", 50)
+    api.send_request("DELETE", snapshot_path, expected_status=409)
+    api.send_request("PUT", "pools/db/volumes/disk/flatten", expected_status=409)
+    api.send_request("PUT", f"{path}/flatten", expected_status=204)
+    wait_until(lambda: api.send_request("GET", path)["source_state"] == "flattened", "the end of the flattening")
+    api.send_request("DELETE", path, expected_status=204)
+
+
 def check_snapshot_operations(api: ApiClient) -> None:
     """Requires the volume db/disk."""
     path = "pools/db/volumes/disk/snapshots/first"
@@ -102,6 +117,7 @@ def check_snapshot_operations(api: ApiClient) -> None:
     assert api.send_request("GET", path) == snapshot | {"is_held": True}
     api.send_request("DELETE", path, expected_status=409)
     api.send_request("DELETE", f"{path}/hold", expected_status=204)
+    check_clone_operations(api, path)
     api.send_request("DELETE", path, expected_status=204)
     api.send_request("DELETE", path, expected_status=404)
 

@@ -18,7 +18,7 @@ class StripedVolume final : public Volume, public MapHolder {
   // `map` is from the pool's layout of `layout_revision`. `request_timeout` starts when the budget admits a request.
   // `source` is null unless the volume is a clone.
   StripedVolume(std::shared_ptr<PoolSession> pool, VolumeId volume_id, VolumeMap map, uint64_t layout_revision,
-                Duration request_timeout, std::unique_ptr<CloneSource> source)
+                Duration request_timeout, std::unique_ptr<CloneSource> source = nullptr)
       : pool_(std::move(pool)),
         volume_id_(volume_id),
         traffic_(pool_->get_traffic(), volume_id),

@@ -195,6 +195,34 @@ TEST_F(Corruption, OnlyCopyOfAnUnacknowledgedWriteIsRepairedWithoutAGateway) {
   EXPECT_EQ(read_block(add_gateway(), kCorruptBlock), 2);
 }
 
+TEST_F(Corruption, RepairOfAnUnacknowledgedWriteTurnsNoZerosIntoAHole) {
+  Gateway& crashed = fill_shard(3);
+  const auto get_kind = [&] {
+    const store::ObjectId object_id{servers[0].grant_id, volume_id};
+    const BlockRange blocks{kCorruptBlock, kCorruptBlock + 1};
+    return replication::get_entry_kind(
+        simulation.run_task(servers[0].instance->store->read_extents(object_id, blocks, {}, 1))->front());
+  };
+  // As in a clone, the trim gets the sequence of zeros, and the data that of a hole.
+  while (get_kind() != replication::EntryKind::kZeros)
+    ASSERT_OK(simulation.run_task(crashed.volume.write_zeroes(kCorruptBlock * kBlockBytes, kBlockBytes, crashed)));
+  for (int count = 0; count < 2; ++count)
+    ASSERT_OK(simulation.run_task(crashed.volume.write(0, Buffer::allocate_zeroed(kBlockBytes), crashed)));
+  cut_links(crashed, {1, 2, 3});
+  start_write(crashed, kCorruptBlock, 3);
+  simulation.advance_time(2ms);
+  crashed.process.crash(simulation::CrashKind::kPowerLoss);
+  simulation.advance_time(5s);
+  corrupt_blocks(0, 3);
+  ASSERT_TRUE(simulation.wait_until([&] { return servers[0].get_status().needs_sync; }, 10min));
+  commit_config(replication::renew_config(config));
+  converge_shard();
+  ASSERT_TRUE(simulation.wait_until([&] { return servers[0].get_status().corrupt_block_count == 0; }, 10s));
+  EXPECT_NE(get_kind(), replication::EntryKind::kHole);
+  stop_server(1);
+  EXPECT_EQ(read_block(add_gateway(), kCorruptBlock), 0);
+}
+
 TEST_F(Corruption, UnreadableLastWriteAffectsOnlyItsBlock) {
   Gateway& crashed = fill_shard(2);
   std::vector<uint8_t> bytes(3 * kBlockBytes, 3);

@@ -1,0 +1,265 @@
+// Clones, with the real data path.
+
+#include "client/volume/volume_map.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+using absl::StatusCode;
+using Bytes = std::vector<uint8_t>;
+
+constexpr uint64_t kImageBytes = 4 * kMiB;
+constexpr uint64_t kDataBytes = 3 * kMiB;
+
+// The snapshot image@base has kDataBytes of ones, followed by unwritten blocks.
+class Clones : public testing::Test {
+ protected:
+  explicit Clones(uint32_t copy_count = 3)
+      : pool_id(cluster.create_pool({.capacity_bytes = 64 * kMiB, .copy_count = copy_count, .volume_bytes = 0})) {
+    EXPECT_OK(cluster.run_task(admin.create_volume("db", "image", kImageBytes)));
+    write_bytes("image", 0, kDataBytes, 1);
+    contents["image"].resize(kImageBytes);
+    EXPECT_OK(create_snapshot("image"));
+  }
+
+  static ExportName get_snapshot_name(const std::string& volume_name, const std::string& name = "base") {
+    return {"db", volume_name, "", name};
+  }
+
+  Status create_snapshot(const std::string& volume_name, const std::string& name = "base", bool is_expendable = false) {
+    contents[volume_name + "@" + name] = contents[volume_name];
+    return cluster.run_task(admin.create_snapshots({get_snapshot_name(volume_name, name)}, is_expendable)).status();
+  }
+
+  Status delete_snapshot(const std::string& volume_name, const std::string& name = "base") {
+    return cluster.run_task(admin.delete_snapshot(get_snapshot_name(volume_name, name)));
+  }
+
+  Status create_clone(const std::string& name, const std::string& source_name = "image",
+                      const std::string& snapshot_name = "base") {
+    contents[name] = contents[source_name + "@" + snapshot_name];
+    return cluster.run_task(admin.clone_volume(get_snapshot_name(source_name, snapshot_name), "db", name)).status();
+  }
+
+  Status flatten_clone(const std::string& name) {
+    return cluster.run_task(admin.flatten_volume("db", name, /*waits=*/true));
+  }
+
+  client::Volume& open_volume(const std::string& name) {
+    return *cluster.run_task(gateway.open_volume("db", name)).value();
+  }
+
+  std::shared_ptr<client::Snapshot> open_snapshot(const std::string& volume_name, const std::string& name) {
+    return cluster.run_task(gateway.get_catalog().open_snapshot({"db", volume_name}, name)).value();
+  }
+
+  // The byte 0 is written as a trim.
+  void write_bytes(const std::string& name, uint64_t offset, uint64_t length, uint8_t byte) {
+    client::Volume& volume = open_volume(name);
+    EXPECT_OK(cluster.run_task(byte == 0 ? volume.write_zeroes(offset, length, connection)
+                                         : volume.write(offset, Buffer::copy_from(Bytes(length, byte)), connection)));
+    contents[name].resize(volume.get_size_bytes());
+    std::fill_n(contents[name].begin() + static_cast<ptrdiff_t>(offset), length, byte);
+  }
+
+  // Also requires that exactly the blocks of zeros are reported as such.
+  void expect_contents(client::Volume& volume, const std::string& name) {
+    Bytes& expected = contents[name];
+    expected.resize(volume.get_size_bytes());
+    const Result<Buffer> data = cluster.run_task(volume.read(0, expected.size()));
+    ASSERT_OK(data) << name;
+    EXPECT_TRUE(std::ranges::equal(*data, expected)) << name;
+    for (uint64_t offset = 0; offset < expected.size();) {
+      const auto extents = cluster.run_task(volume.get_allocation(offset, expected.size() - offset));
+      ASSERT_OK(extents);
+      for (const client::AllocationExtent& extent : *extents) {
+        for (const uint64_t end = offset + extent.length; offset < end; offset += kBlockBytes) {
+          const bool is_zero = std::ranges::max(std::span(expected).subspan(offset, kBlockBytes)) == 0;
+          ASSERT_EQ(extent.is_zero, is_zero) << name << " at offset=" << offset;
+        }
+      }
+    }
+  }
+
+  void expect_contents(const std::string& name) { expect_contents(open_volume(name), name); }
+
+  uint64_t get_used_bytes(const std::string& name) {
+    return cluster.run_task(admin.get_volume_details("db", name)).value().used_bytes.value_or(UINT64_MAX);
+  }
+
+  LoadedCluster cluster{{.rack_count = 3, .servers_per_rack = 2}};
+  admin::AdminClient& admin = cluster.get_admin();
+  SimulatedGateway& gateway = cluster.get_gateways().front();
+  PoolId pool_id;
+  TenantConnection connection;
+  std::map<std::string, Bytes> contents;  // Expected, by volume name or VOLUME@SNAPSHOT.
+};
+
+TEST_F(Clones, CopyNoDataAndEqualTheirSourcePlusTheirWrites) {
+  ASSERT_OK(create_clone("a"));
+  ASSERT_OK(create_clone("b"));
+  write_bytes("image", 0, kImageBytes, 9);
+  expect_contents("a");
+  EXPECT_EQ(get_used_bytes("a"), 0);
+  write_bytes("a", 100, 10, 2);
+  write_bytes("a", 3 * kBlockBytes - 1, 5 * kBlockBytes, 3);
+  write_bytes("a", kMiB - 7, kMiB, 0);
+  write_bytes("a", kMiB + kBlockBytes + 5, 1, 4);
+  write_bytes("a", kDataBytes - 5, 10, 5);
+  for (const char* name : {"a", "b", "image"}) expect_contents(name);
+}
+
+TEST_F(Clones, HaveZerosBeyondTheirSource) {
+  write_bytes("image", kDataBytes, kImageBytes - kDataBytes, 2);
+  ASSERT_OK(create_snapshot("image", "full"));
+  ASSERT_OK(create_clone("a", "image", "full"));
+  for (const char* name : {"image", "a"}) ASSERT_OK(cluster.run_task(admin.resize_volume("db", name, 2 * kImageBytes)));
+  write_bytes("image", kImageBytes, kImageBytes, 3);
+  write_bytes("a", kImageBytes - 1, 2, 4);
+  expect_contents("a");
+  EXPECT_THAT(cluster.run_task(admin.clone_volume(get_snapshot_name("image"), "db", "b", kMiB)),
+              has_error(StatusCode::kInvalidArgument, "at least the 4 MiB"));
+}
+
+TEST_F(Clones, HaveSnapshotsWithChangedBlocks) {
+  ASSERT_OK(create_clone("a"));
+  ASSERT_OK(create_snapshot("a", "old"));
+  write_bytes("a", kBlockBytes, kBlockBytes, 2);
+  write_bytes("a", 2 * kBlockBytes, kBlockBytes, 0);
+  ASSERT_OK(create_snapshot("a", "new"));
+  write_bytes("a", 0, kImageBytes, 0);
+  const auto older = open_snapshot("a", "old");
+  const auto newer = open_snapshot("a", "new");
+  expect_contents(*older, "a@old");
+  expect_contents(*newer, "a@new");
+  const auto changes = cluster.run_task(newer->get_changes(older->get_snapshot_id(), 0, kImageBytes));
+  ASSERT_OK(changes);
+  ASSERT_EQ(changes->size(), 3);
+  EXPECT_EQ(changes->at(0).length, kBlockBytes);
+  EXPECT_EQ(changes->at(1).length, 2 * kBlockBytes);
+  EXPECT_TRUE(changes->at(1).is_changed);
+}
+
+TEST_F(Clones, FormChainsOfUpToFour) {
+  std::string source_name = "image";
+  for (uint8_t depth = 1; depth <= 4; ++depth) {
+    const std::string name = std::to_string(depth);
+    ASSERT_OK(create_clone(name, std::exchange(source_name, name)));
+    write_bytes(name, depth * kBlockBytes + 1, kBlockBytes, depth + 1);
+    write_bytes(name, kMiB + depth * kBlockBytes, kBlockBytes, 0);
+    ASSERT_OK(create_snapshot(name));
+  }
+  expect_contents("4");
+  EXPECT_THAT(create_clone("5", "4"), has_error(StatusCode::kFailedPrecondition, "chain of 4 clones"));
+  ASSERT_OK(flatten_clone("4"));
+  EXPECT_THAT(create_clone("5", "4"), has_error(StatusCode::kFailedPrecondition, "chain of 4 clones"));
+  ASSERT_OK(create_snapshot("4", "flat"));
+  ASSERT_OK(create_clone("5", "4", "flat"));
+  expect_contents("5");
+}
+
+TEST_F(Clones, KeepTheirSourceUntilTheyAndTheirSnapshotsAreIndependent) {
+  const auto is_refused = has_error(StatusCode::kFailedPrecondition, "db/image@base is the source of a");
+  ASSERT_OK(create_clone("a"));
+  ASSERT_OK(create_clone("b"));
+  ASSERT_OK(create_snapshot("a", "before"));
+  EXPECT_THAT(delete_snapshot("image"), is_refused);
+  EXPECT_THAT(cluster.run_task(admin.delete_volume("db", "image", /*is_forced=*/true)), is_refused);
+  ASSERT_OK(cluster.run_task(admin.delete_volume("db", "b")));
+  write_bytes("a", kMiB, kMiB, 0);
+  ASSERT_OK(flatten_clone("a"));
+  EXPECT_EQ(get_used_bytes("a"), kDataBytes - kMiB);
+  ASSERT_OK(create_snapshot("a", "after"));
+  EXPECT_THAT(delete_snapshot("image"), is_refused);
+  expect_contents(*open_snapshot("a", "before"), "a@before");
+  ASSERT_OK(delete_snapshot("a", "before"));
+  ASSERT_OK(cluster.run_task(admin.delete_volume("db", "image", /*is_forced=*/true)));
+  cluster.advance_time(10s);
+  expect_contents("a");
+  write_bytes("a", 1, kImageBytes - 2, 7);
+  expect_contents(*open_snapshot("a", "after"), "a@after");
+}
+
+TEST_F(Clones, AreFlattenedAcrossAChangeOfManagerWhileAnotherHostHoldsThem) {
+  ASSERT_OK(create_clone("a"));
+  proto::VolumeSettings settings;
+  settings.set_is_exclusive(true);
+  ASSERT_OK(cluster.run_task(admin.set_volume("db", "a", settings)));
+  open_volume("a").add_writer();
+  write_bytes("a", 5, kMiB, 2);
+  const auto get_holder = [&] { return cluster.run_task(admin.get_volume("db", "a"))->exclusive.value().holder(); };
+  const std::string holder = get_holder();
+  ASSERT_NE(holder, "");
+  ASSERT_OK(cluster.run_task(admin.flatten_volume("db", "a")));
+  restart_server(*cluster.find_manager(pool_id));
+  EXPECT_TRUE(cluster.wait_until([&] { return delete_snapshot("image").ok(); }, 60s, 1s));
+  EXPECT_EQ(get_holder(), holder);
+  cluster.advance_time(10s);
+  expect_contents("a");
+}
+
+TEST_F(Clones, AreCreatedAgainOnlyWithTheSameSource) {
+  ASSERT_OK(create_clone("a"));
+  EXPECT_EQ(cluster.run_task(admin.clone_volume(get_snapshot_name("image"), "db", "a")).value().first,
+            admin::CreateOutcome::kAlreadyExists);
+  ASSERT_OK(create_snapshot("image", "other"));
+  const auto is_refused = has_error(StatusCode::kAlreadyExists, "is a clone of db/image@base");
+  EXPECT_THAT(create_clone("a", "image", "other"), is_refused);
+  EXPECT_THAT(cluster.run_task(admin.create_volume("db", "a", kImageBytes)), is_refused);
+  EXPECT_THAT(create_clone("image"), has_error(StatusCode::kAlreadyExists, "is no clone"));
+}
+
+TEST_F(Clones, KeepAnExpendableSourceFromExpiring) {
+  ASSERT_OK(delete_snapshot("image"));
+  ASSERT_OK(create_snapshot("image", "base", /*is_expendable=*/true));
+  ASSERT_OK(create_clone("a"));
+  write_bytes("image", 0, kImageBytes, 2);
+  admin::TargetChange change;
+  change.set_snapshot_limit_bytes(kMiB);
+  ASSERT_OK(cluster.run_task(admin.set_pool_target("db", change)));
+  cluster.advance_time(60s);
+  expect_contents("a");
+  ASSERT_OK(cluster.run_task(admin.delete_volume("db", "a", /*is_forced=*/true)));
+  cluster.advance_time(20s);
+  EXPECT_EQ(cluster.run_task(admin.get_snapshot(get_snapshot_name("image")))->record.state(),
+            proto::VolumeSnapshot::EXPIRED);
+}
+
+class ClonesWithOneCopy : public Clones {
+ protected:
+  ClonesWithOneCopy() : Clones(1) {}
+};
+
+TEST_F(ClonesWithOneCopy, FailTheirReadsAfterARecoveryHasLostTheSource) {
+  ASSERT_OK(create_clone("a"));
+  // The readers now have the control blocks, without which they read the unchanged blocks.
+  const auto snapshot = open_snapshot("image", "base");
+  expect_contents(*snapshot, "image@base");
+  expect_contents("a");
+  const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+  const uint32_t shard_index = client::VolumeMap::create(layout.volumes(0))->map_stripe({0, 1}).shard_index;
+  SimulatedServer& server =
+      cluster.get_server(layout.shards(static_cast<int>(shard_index)).replicas(0).server().name());
+  cluster.retire_server(server);
+  cluster.advance_time(10s);
+  ASSERT_OK(remove_and_recover(cluster, {server.get_name()}));
+  cluster.advance_time(30s);
+
+  client::Volume& clone = open_volume("a");
+  const auto is_lost = has_error(StatusCode::kDataLoss, "inherited from snapshot image@base");
+  EXPECT_THAT(cluster.run_task(snapshot->read(0, kBlockBytes)), has_error(StatusCode::kNotFound, "expired"));
+  EXPECT_THAT(cluster.run_task(clone.read(0, kBlockBytes)), is_lost);
+  EXPECT_THAT(cluster.run_task(clone.write(0, Buffer::copy_from(Bytes(1, 2)), connection)), is_lost);
+  EXPECT_FALSE(cluster.run_task(clone.get_allocation(0, kBlockBytes)).value().front().is_zero);
+  EXPECT_THAT(flatten_clone("a"), has_error(StatusCode::kFailedPrecondition, "a recovery has expired"));
+  EXPECT_THAT(cluster.get_pool_status(pool_id).warnings(), testing::Contains(testing::HasSubstr("fail to read: a")));
+
+  ASSERT_OK(cluster.run_task(admin.delete_volume("db", "image", /*is_forced=*/true)));
+  EXPECT_THAT(cluster.run_task(cluster.add_gateway().read("db", "a", 0, kBlockBytes)), is_lost);
+  write_bytes("a", 0, kImageBytes, 3);
+  expect_contents("a");
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

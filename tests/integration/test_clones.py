@@ -11,7 +11,7 @@ from background_load import repeat_in_background
 from harness.blocks import BLOCK_BYTES, MIB, count_versions, fill_range, make_block
 from harness.fleet import Fleet
 from harness.nbd_clients import run_client
-from vhost_front_end import DATA_ADDRESS, FrontEnd, Request
+from vhost_front_end import FrontEnd
 
 IMAGE_BYTES = 16 * MIB
 DATA_BYTES = 12 * MIB
@@ -55,9 +55,8 @@ def test_clones_serve_nbd_and_vhost_user_at_once(fleet: Fleet, tmp_path: Path) -
         guest = FrontEnd(stack)
         guest.start_device(fleet.directory / "vhost.sock")
         assert guest.read_bytes(0, BLOCK_BYTES) == make_block(1, 0)
-        # The buffer still has the first sector, which now replaces the second.
-        assert guest.run_request(Request.WRITE, 1, (DATA_ADDRESS, 512)) == 0
-        assert guest.read_bytes(0, BLOCK_BYTES) == make_block(1, 0)[:512] * 2 + make_block(1, 0)[1024:]
+        guest.write_bytes(512, b"x" * 512)
+        assert guest.read_bytes(0, BLOCK_BYTES) == make_block(1, 0)[:512] + b"x" * 512 + make_block(1, 0)[1024:]
     assert count_versions(fleet.connect_volume("db/b"), BLOCK_BYTES) == {1: 3071, 0: 2048}
 
 

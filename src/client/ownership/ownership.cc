@@ -128,6 +128,8 @@ void Ownership::skip_to_kind(replication::EntryKind kind) {
   // The repair of a corrupt write that was never acknowledged gives its version the previous contents, often a hole.
   if (kind == replication::EntryKind::kData) kind = replication::EntryKind::kHole;
   while (replication::get_entry_kind({{}, get_next_version(), /*is_zero=*/true}) != kind) skip_version();
+  // Members keep their last undo space for the write just above the watermark.
+  if (uncommitted_writes_.empty()) advance_watermark();
 }
 
 void Ownership::hold_watermark(UncommittedWrite& hold) {

@@ -106,31 +106,40 @@ bool CloneWorkload::is_accepted_loss(const CheckedVolume& volume, const Status& 
   });
 }
 
+bool CloneWorkload::may_have_deleted(const std::string& snapshot_name) const {
+  return std::ranges::any_of(clones_, [&](const Clone& clone) {
+    return clone.snapshot_name.snapshot_name == snapshot_name && clone.may_be_flattened;
+  });
+}
+
 Task<> CloneWorkload::run_operator() {
+  // The cluster replaces its own client when the join addresses change.
+  std::vector<Address> addresses;
+  for (SimulatedServer* server : context_.list_servers()) addresses.push_back(server->get_options().listen_address);
+  admin::AdminClient admin(context_.cluster.get_admin_process(), context_.cluster.get_admin_endpoint(), addresses);
   const Duration interval = context_.scenario.fault_phase_duration / draw_between(random_, 2, 12) + 100ms;
   for (size_t count = draw_between(random_, 0, 12); count > 0; --count) {
     co_await context_.fault_changed.wait_for(random_.add_jitter(interval));
     co_await sleep_for(context_.simulation, draw_log_uniform(random_, 10us, 200ms));
     Clone& clone = draw_element(random_, clones_);
     if (!clone.may_be_flattened && random_.draw_bool(0.4)) {
-      std::ignore = co_await run_with_timeout(context_.simulation, interval, flatten_clone(clone));
+      std::ignore = co_await run_with_timeout(context_.simulation, interval, flatten_clone(admin, clone));
     }
-    (co_await delete_source(clone)).IgnoreError();
+    (co_await delete_source(admin, clone)).IgnoreError();
   }
 }
 
-Task<Status> CloneWorkload::flatten_clone(Clone& clone) {
+Task<Status> CloneWorkload::flatten_clone(admin::AdminClient& admin, Clone& clone) {
   clone.may_be_flattened = true;
   for (SimulatedGateway& gateway : context_.cluster.get_gateways())
     clone.workload->start_burst(gateway, draw_between(random_, 0, 80), 0.6);
-  const Status status =
-      co_await context_.cluster.get_admin().flatten_volume(pool_name_, clone.volume->get_name(), /*waits=*/true);
+  const Status status = co_await admin.flatten_volume(pool_name_, clone.volume->get_name(), /*waits=*/true);
   log_info("flatten {}: {}", clone.volume->get_name(), status.ToString());
   co_return status;
 }
 
-Task<Status> CloneWorkload::delete_source(Clone& clone) {
-  const Status status = co_await context_.cluster.get_admin().delete_snapshot(clone.snapshot_name);
+Task<Status> CloneWorkload::delete_source(admin::AdminClient& admin, Clone& clone) {
+  const Status status = co_await admin.delete_snapshot(clone.snapshot_name);
   log_info("delete {}: {}", clone.snapshot_name.to_string(), status.ToString());
   if (status.ok()) FEDPOOL_COVER("clone.source_deleted");
   FEDPOOL_CHECK(!status.ok() || clone.may_be_flattened || context_.recovery_times.contains(pool_id_),
@@ -142,14 +151,16 @@ bool CloneWorkload::remove_sources() {
   bool is_complete = true;
   operator_.cancel_all();
   SimulatedCluster& cluster = context_.cluster;
+  admin::AdminClient& admin = cluster.get_admin();
   for (Clone& clone : std::views::reverse(clones_)) {
-    const Status status = cluster.run_task(run_with_timeout(context_.simulation, kFlattenTimeout, flatten_clone(clone)))
-                              .value_or(absl::DeadlineExceededError("it has not ended"));
+    const Status status =
+        cluster.run_task(run_with_timeout(context_.simulation, kFlattenTimeout, flatten_clone(admin, clone)))
+            .value_or(absl::DeadlineExceededError("it has not ended"));
     FEDPOOL_CHECK(status.ok() || is_accepted_loss(*clone.volume, status),
                   "liveness: failed flattening in a healthy pool: {}", status.ToString());
     is_complete &= status.ok();
     if (!status.ok()) continue;
-    const Status deletion = cluster.run_task(delete_source(clone));
+    const Status deletion = cluster.run_task(delete_source(admin, clone));
     FEDPOOL_CHECK(deletion.ok() || !is_complete, "liveness: failed deletion of a source in a healthy pool: {}",
                   deletion.ToString());
   }

@@ -21,6 +21,7 @@ class CloneWorkload {
   // Whether `status` is due to a confirmed recovery that has expired a source of `volume`, after the destruction of
   // disks that may have been a write quorum of one of that source's shards.
   [[nodiscard]] bool is_accepted_loss(const CheckedVolume& volume, const Status& status) const;
+  [[nodiscard]] bool may_have_deleted(const std::string& snapshot_name) const;
   // Requires a healthy pool, and that the clones have no snapshots but the sources. Flattens the clones, and deletes
   // their sources. Returns false if a recovery has prevented that.
   bool remove_sources();
@@ -38,8 +39,8 @@ class CloneWorkload {
   // Returns the source of `volume`, the source of that, and so on.
   [[nodiscard]] std::vector<const Clone*> list_ancestors(const CheckedVolume& volume) const;
   Task<> run_operator();
-  Task<Status> flatten_clone(Clone& clone);
-  Task<Status> delete_source(Clone& clone);
+  Task<Status> flatten_clone(admin::AdminClient& admin, Clone& clone);
+  Task<Status> delete_source(admin::AdminClient& admin, Clone& clone);
 
   RunContext& context_;
   Random& random_ = context_.random;

@@ -203,6 +203,8 @@ Task<Status> SnapshotWorkload::query_changes(client::Snapshot& snapshot, const T
   const auto is_deleted_base = [&](const Target& other) {
     return other.workload == target.workload && other.name == base.name && other.may_be_deleted;
   };
+  if (!extents.ok() && context_.clones != nullptr && context_.clones->may_have_deleted(base.name))
+    co_return absl::OkStatus();
   if (!extents.ok()) co_return std::ranges::any_of(targets_, is_deleted_base) ? absl::OkStatus() : extents.status();
   FEDPOOL_COVER("snapshot.changes_listed");
   for (const client::ChangeExtent& extent : *extents) {

@@ -169,7 +169,9 @@ TEST_F(Clones, KeepTheirSourceUntilTheyAndTheirSnapshotsAreIndependent) {
   ASSERT_OK(cluster.run_task(admin.delete_volume("db", "b")));
   write_bytes("a", kMiB, kMiB, 0);
   ASSERT_OK(flatten_clone("a"));
-  EXPECT_EQ(get_used_bytes("a"), kDataBytes - kMiB);
+  // Each shard also has a control block.
+  const size_t shard_count = cluster.run_task(admin.get_volume_details("db", "a")).value().shard_count;
+  EXPECT_EQ(get_used_bytes("a"), kDataBytes - kMiB + shard_count * kBlockBytes);
   ASSERT_OK(create_snapshot("a", "after"));
   EXPECT_THAT(delete_snapshot("image"), is_refused);
   expect_contents(*open_snapshot("a", "before"), "a@before");

@@ -366,6 +366,18 @@ TEST_P(SnapshotRule, ReleaseOfEntriesSparesALiveWriteThatArrivesLater) {
   EXPECT_EQ(get_usage(0).retained_bytes, GetParam() ? 0 : kBlockBytes);
 }
 
+TEST_F(SnapshotTest, WriteAfterSkippedSequencesIsJustAboveTheWatermark) {
+  Gateway& writer = prepare_shard(3, 0);
+  ShardSession& session = *simulation.run_task(writer.volume.open_session(0)).value();
+  const auto admission = simulation.run_task(session.admit_history_change(writer.volume.get_request_deadline()));
+  Ownership& ownership = *admission->ownership;
+  simulation.advance_time(1s);
+  for (const EntryKind kind : {EntryKind::kData, EntryKind::kInherited}) {
+    ownership.skip_to_kind(kind);
+    EXPECT_EQ(ownership.get_state().commit_state.get_watermark().sequence + 1, ownership.get_next_version().sequence);
+  }
+}
+
 TEST_F(SnapshotTest, EntryWhoseDataARepairUndoesIsAHole) {
   Gateway& writer = prepare_shard(3, 0);
   const BlockRange entry = replication::get_slot_blocks(layout.slot_blocks(), 1, {kBlock, kBlock + 1});

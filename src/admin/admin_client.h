@@ -42,6 +42,7 @@ struct VolumeInfo {
   pool::LabelList labels;
   std::optional<proto::ExclusiveState> exclusive;
   std::optional<proto::VolumeSource> source;
+  std::optional<proto::VolumeRetention> retention;
 
   // By pool name and volume name.
   bool operator<(const VolumeInfo& other) const {
@@ -61,7 +62,8 @@ VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
           volume.max_bandwidth(),
           volume.labels(),
           volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt,
-          volume.has_source() ? std::optional(volume.source()) : std::nullopt};
+          volume.has_source() ? std::optional(volume.source()) : std::nullopt,
+          volume.has_retention() ? std::optional(volume.retention()) : std::nullopt};
 }
 
 // Both require a clone. The name is POOL/VOLUME@NAME.
@@ -252,7 +254,7 @@ class AdminClient {
   // `volume_name` may end with "/ID".
   Task<Status> flatten_volume(std::string pool_name, std::string volume_name, bool waits = false,
                               std::string* warning = nullptr);
-  // In the next five methods, `volume_name` may end with "/ID", as an ExportName does.
+  // In the next seven methods, `volume_name` may end with "/ID", as an ExportName does.
   // See proto::ReleaseVolumeRequest.
   Task<Status> release_volume(std::string pool_name, std::string volume_name, std::string gateway_name,
                               bool is_cancelled = false, std::string* warning = nullptr);
@@ -260,8 +262,10 @@ class AdminClient {
                           std::string* warning = nullptr);
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
                              std::string* warning = nullptr);
+  // With `retention`, the volume can be restored for that long. Without, a retained volume is deleted for good.
   Task<Status> delete_volume(std::string pool_name, std::string volume_name, bool is_forced = false,
-                             std::string* warning = nullptr);
+                             std::string* warning = nullptr, std::optional<Duration> retention = std::nullopt);
+  Task<Status> restore_volume(std::string pool_name, std::string volume_name, std::string* warning = nullptr);
   Task<Result<VolumeDetails>> get_volume_details(std::string pool_name, std::string volume_name);
   Task<Result<VolumeInfo>> get_volume(std::string pool_name, std::string volume_name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);

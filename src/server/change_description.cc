@@ -102,7 +102,12 @@ Description describe_request(const proto::ResizeVolumeRequest& request) {
 }
 
 Description describe_request(const proto::DeleteVolumeRequest& request) {
-  return fmt::format("volume delete force={} volume={}", request.is_forced(), request.name());
+  return fmt::format("volume delete force={} volume={}{}", request.is_forced(), request.name(),
+                     request.retention_ms() == 0 ? "" : fmt::format(" retention_ms={}", request.retention_ms()));
+}
+
+Description describe_request(const proto::RestoreVolumeRequest& request) {
+  return "volume restore volume=" + request.name();
 }
 
 Description describe_request(const proto::CreateSnapshotRequest& request) {
@@ -159,9 +164,9 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
                       proto::CreateDirectoryRequest, proto::SetDrainRequest, proto::ForgetServersRequest,
                       proto::SetGatewayGenerationRequest, proto::CreatePoolRequest, proto::SetPoolTargetRequest,
                       proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
-                      proto::SetVolumeRequest, proto::FlattenVolumeRequest, proto::DeleteVolumeRequest,
-                      proto::IssueCredentialRequest, proto::RevokeCredentialRequest, proto::ConfirmDiskRequest,
-                      proto::RecoverPoolRequest, proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest>();
+                      proto::SetVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
+                      proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::RecoverPoolRequest,
+                      proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest, proto::RestoreVolumeRequest, proto::FlattenVolumeRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -390,6 +390,7 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
     if (volume.has_exclusive()) *volume_status.mutable_exclusive() = volume.exclusive();
     if (volume.has_source()) *volume_status.mutable_source() = volume.source();
     if (is_source_lost(state, volume)) orphan_names.push_back(volume.name());
+    if (volume.has_retention()) *volume_status.mutable_retention() = volume.retention();
     status.set_snapshot_count(status.snapshot_count() + volume.snapshots_size());
   }
   if (!orphan_names.empty()) {

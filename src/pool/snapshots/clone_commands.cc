@@ -8,6 +8,7 @@
 #include "base/quantity.h"
 #include "base/test_hooks.h"
 #include "pool/state/catalog_commands.h"
+#include "pool/state/retention.h"
 
 namespace fedpool::pool {
 namespace {
@@ -89,6 +90,7 @@ Result<VolumeSource> resolve_source(const ReplicatedState& state, const VolumeSo
     return absl::NotFoundError(
         fmt::format("volume {} has no ready snapshot with snapshot_id={}", volume_name, requested.snapshot_id()));
   }
+  FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), *volume));
   if (size_bytes < snapshot->size_bytes()) {
     return absl::InvalidArgumentError(fmt::format("--size must be at least the {} of snapshot {}@{}, but is {}",
                                                   format_size(snapshot->size_bytes()), volume_name, snapshot->name(),
@@ -115,6 +117,7 @@ Result<proto::PoolCommand> make_flatten_command(const ReplicatedState& state,
                                                 const proto::FlattenVolumeRequest& request) {
   const proto::VolumeLayout* volume = find_requested_volume(state, request);
   if (volume == nullptr) return make_missing_volume_error(state, request.name());
+  FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), *volume));
   if (!volume->has_source()) {
     return absl::FailedPreconditionError(
         fmt::format("volume {}/{} is no clone", state.get_header().name(), request.name()));

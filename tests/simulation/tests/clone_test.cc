@@ -201,6 +201,21 @@ TEST_F(Clones, AreFlattenedAcrossAChangeOfManagerWhileAnotherHostHoldsThem) {
   expect_contents("a");
 }
 
+TEST_F(Clones, KeepTheirSourceWhileTheyAreRetained) {
+  const auto retain_volume = [&](const std::string& name) {
+    return cluster.run_task(admin.delete_volume("db", name, /*is_forced=*/true, nullptr, 1h));
+  };
+  ASSERT_OK(create_clone("a"));
+  ASSERT_OK(create_snapshot("a"));
+  EXPECT_THAT(retain_volume("image"), has_error(StatusCode::kFailedPrecondition, "is the source of a"));
+  ASSERT_OK(retain_volume("a"));
+  EXPECT_THAT(delete_snapshot("image"), has_error(StatusCode::kFailedPrecondition, "is the source of a"));
+  EXPECT_THAT(create_clone("b", "a"), has_error(StatusCode::kFailedPrecondition, "retained"));
+  EXPECT_THAT(flatten_clone("a"), has_error(StatusCode::kFailedPrecondition, "retained"));
+  ASSERT_OK(cluster.run_task(admin.restore_volume("db", "a")));
+  expect_contents("a");
+}
+
 TEST_F(Clones, AreCreatedAgainOnlyWithTheSameSource) {
   ASSERT_OK(create_clone("a"));
   EXPECT_EQ(cluster.run_task(admin.clone_volume(get_snapshot_name("image"), "db", "a")).value().first,

@@ -98,9 +98,9 @@ TEST_P(ColdStart, ListingHasNewPoolAndVolume) {
   ASSERT_OK(listing);
   EXPECT_OK(listing->status);
   EXPECT_THAT(listing->volumes, ElementsAre(FieldsAre("db", "disk", kMiB, StartsWith("db/disk/"), 0, 0,
-                                                      testing::IsEmpty(), testing::IsFalse(), testing::IsFalse()),
+                                                      testing::IsEmpty(), testing::IsFalse(), testing::IsFalse(), testing::IsFalse()),
                                             FieldsAre("logs", "new", kMiB, StartsWith("logs/new/"), 0, 0,
-                                                      testing::IsEmpty(), testing::IsFalse(), testing::IsFalse())));
+                                                      testing::IsEmpty(), testing::IsFalse(), testing::IsFalse(), testing::IsFalse())));
 }
 
 TEST_P(ColdStart, ListingHasNewPool) {
@@ -132,7 +132,7 @@ TEST(VolumeListing, OmitsOnlyTheUnreachablePool) {
   ASSERT_OK(listing);
   EXPECT_THAT(listing->status, has_error(StatusCode::kUnavailable, "omits 1 of 2 pools"));
   EXPECT_THAT(listing->volumes, ElementsAre(FieldsAre("db", "disk", kMiB, StartsWith("db/disk/"), 0, 0,
-                                                      testing::IsEmpty(), testing::IsFalse(), testing::IsFalse())));
+                                                      testing::IsEmpty(), testing::IsFalse(), testing::IsFalse(), testing::IsFalse())));
 }
 
 TEST(PoolListing, KeepsTheMembersOfALargePoolWithSilentVoters) {

@@ -221,7 +221,8 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
                                   snapshot_name.snapshot_id != 0 ? PoolFinder::Predicate(has_snapshot) : nullptr);
     if (!lookup.ok()) co_return lookup.status();
     // The source of a clone is not retained, whatever an outdated answer has.
-    Task<Result<VolumePtr>> opening = snapshot_name.snapshot_id != 0 ? open_found_volume(name, *lookup) : open_tenant_volume(name, *lookup);
+    Task<Result<VolumePtr>> opening =
+        snapshot_name.snapshot_id != 0 ? open_found_volume(name, *lookup) : open_tenant_volume(name, *lookup);
     Result<VolumePtr> volume = co_await opening;
     if (!volume.ok()) co_return volume.status();
     const proto::VolumeSnapshot* snapshot = find_ready_snapshot(*lookup->volume, snapshot_name);

@@ -166,7 +166,8 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
                       proto::DeletePoolRequest, proto::CreateVolumeRequest, proto::ResizeVolumeRequest,
                       proto::SetVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
                       proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::RecoverPoolRequest,
-                      proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest, proto::RestoreVolumeRequest, proto::FlattenVolumeRequest>();
+                      proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest, proto::RestoreVolumeRequest,
+                      proto::FlattenVolumeRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -105,8 +105,8 @@ Task<Status> StripedVolume::read_piece(VolumeRequest& request, Piece piece, Buff
     Result<BlockContents> contents =
         co_await admission.get_session().read_blocks(blocks, QuorumRead::Mode::kData, admission.get_options());
     if (!contents.ok()) co_return contents.status();
-  // The read may have needed the fence that reports the retention.
-  if (get_claim().get_record().is_retained()) co_return absl::NotFoundError("the volume is deleted and retained");
+    // The read may have needed the fence that reports the retention.
+    if (get_claim().get_record().is_retained()) co_return absl::NotFoundError("the volume is deleted and retained");
     if (source_) {
       Result<Buffer> data = co_await source_->read_inherited(
           {blocks, std::move(contents->data), list_inherited_ranges(contents->extents)}, piece.first_volume_block,

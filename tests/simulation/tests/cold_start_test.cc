@@ -97,10 +97,11 @@ TEST_P(ColdStart, ListingHasNewPoolAndVolume) {
   const auto listing = cluster.run_task(admin.list_all_volumes());
   ASSERT_OK(listing);
   EXPECT_OK(listing->status);
-  EXPECT_THAT(listing->volumes, ElementsAre(FieldsAre("db", "disk", kMiB, StartsWith("db/disk/"), 0, 0,
-                                                      testing::IsEmpty(), testing::IsFalse(), testing::IsFalse(), testing::IsFalse()),
-                                            FieldsAre("logs", "new", kMiB, StartsWith("logs/new/"), 0, 0,
-                                                      testing::IsEmpty(), testing::IsFalse(), testing::IsFalse(), testing::IsFalse())));
+  EXPECT_THAT(listing->volumes,
+              ElementsAre(FieldsAre("db", "disk", kMiB, StartsWith("db/disk/"), 0, 0, testing::IsEmpty(),
+                                    testing::IsFalse(), testing::IsFalse(), testing::IsFalse()),
+                          FieldsAre("logs", "new", kMiB, StartsWith("logs/new/"), 0, 0, testing::IsEmpty(),
+                                    testing::IsFalse(), testing::IsFalse(), testing::IsFalse())));
 }
 
 TEST_P(ColdStart, ListingHasNewPool) {
@@ -131,8 +132,9 @@ TEST(VolumeListing, OmitsOnlyTheUnreachablePool) {
   const auto listing = cluster.run_task(cluster.get_admin().list_all_volumes());
   ASSERT_OK(listing);
   EXPECT_THAT(listing->status, has_error(StatusCode::kUnavailable, "omits 1 of 2 pools"));
-  EXPECT_THAT(listing->volumes, ElementsAre(FieldsAre("db", "disk", kMiB, StartsWith("db/disk/"), 0, 0,
-                                                      testing::IsEmpty(), testing::IsFalse(), testing::IsFalse(), testing::IsFalse())));
+  EXPECT_THAT(listing->volumes,
+              ElementsAre(FieldsAre("db", "disk", kMiB, StartsWith("db/disk/"), 0, 0, testing::IsEmpty(),
+                                    testing::IsFalse(), testing::IsFalse(), testing::IsFalse())));
 }
 
 TEST(PoolListing, KeepsTheMembersOfALargePoolWithSilentVoters) {

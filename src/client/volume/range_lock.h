@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/task.h"
 #include "base/units.h"
 #include "client/volume.h"
@@ -8,15 +10,22 @@
 
 namespace fedpool::client {
 
+class MergeableWrite;
+
 // A write's exclusive lock on the blocks that contain its bytes, requested on construction and released on destruction.
 // Overlapping requests are granted in FIFO order.
 class RangeLock : public ListHook {
  public:
   using Queue = IntrusiveList<RangeLock>;
 
-  RangeLock(Scheduler& scheduler, Queue& queue, const RequestOrigin& origin, uint64_t begin_byte, uint64_t end_byte)
+  using MergeableWrites = absl::InlinedVector<MergeableWrite*, 8>;
+
+  // `mergeable` is null unless the write has data for a part of one block.
+  RangeLock(Scheduler& scheduler, Queue& queue, const RequestOrigin& origin, uint64_t begin_byte, uint64_t end_byte,
+            MergeableWrite* mergeable)
       : queue_(queue),
         origin_(origin),
+        mergeable_(mergeable),
         begin_byte_(begin_byte),
         end_byte_(end_byte),
         blocks_{begin_byte / kBlockBytes, divide_rounding_up(end_byte, kBlockBytes)},
@@ -29,7 +38,7 @@ class RangeLock : public ListHook {
 
   [[nodiscard]] BlockRange get_blocks() const { return blocks_; }
   [[nodiscard]] bool is_granted() const { return state_ == State::kQueued && predecessor_count_ == 0; }
-  // Whether a later write that replaces all bytes of this one is durable, which completes this one too.
+  // Whether a write that replaces or includes all bytes of this one is durable, which completes this one too.
   [[nodiscard]] bool is_overwritten() const { return state_ == State::kOverwritten; }
   // Requires is_granted().
   [[nodiscard]] bool blocks_other_origin() const;
@@ -38,11 +47,11 @@ class RangeLock : public ListHook {
   // replaces all bytes of this one, it goes first, so that the rate of writes to one block is not limited by the write
   // latency.
   Task<> wait_until(TimePoint deadline);
-  // Requires is_granted().
-  void mark_durable(TimePoint time) {
-    progress_time_ = time;
-    resume_deferred_writes(State::kOverwritten);
-  }
+  // Requires is_granted(). Returns the writes of the same block that directly follow this one, as long as each lies
+  // behind the previous one's bytes. They have the same origin, so one check of the connection covers them all.
+  [[nodiscard]] MergeableWrites list_mergeable_writes() const;
+  // Requires is_granted(). Also completes the writes that have joined the attempt of `version`.
+  void mark_durable(TimePoint time, Version version);
   // Returns when a write that this one had to wait for last became durable.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
@@ -57,6 +66,7 @@ class RangeLock : public ListHook {
 
   Queue& queue_;
   const RequestOrigin& origin_;
+  MergeableWrite* mergeable_;
   uint64_t begin_byte_;
   uint64_t end_byte_;
   BlockRange blocks_;

@@ -8,6 +8,7 @@
 #include "client/exclusive/writer_claim.h"
 #include "client/quorum/quorum_write.h"
 #include "client/quorum/unwritten_probe.h"
+#include "client/volume/mergeable_write.h"
 #include "replication/epoch.h"
 #include "replication/shaped_store.h"
 
@@ -170,6 +171,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const bool reads_blocks = write.is_partial() || write.is_flattening;
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
+  MergeableWrite mergeable(write.data, write.first_byte, sent);
+  MergeableWrite* const merge_offer = write.is_partial() && write.blocks.size() == 1 ? &mergeable : nullptr;
   PendingWrite pending{.origin = origin, .version = sent.version, .blocks = write.blocks};
   OwnershipPtr attempt_ownership;
   std::optional<QuorumWrite> attempt;
@@ -177,7 +180,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   bool was_proof_late = false;
   Duration confirmation_timeout = kConfirmationTimeout;
   while (true) {
-    if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte).is_granted()) {
+    if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte, merge_offer).is_granted()) {
       co_await wait_for_lock(*lock, options);
       if (lock->is_overwritten()) co_return absl::OkStatus();
       if (!lock->is_granted())
@@ -215,7 +218,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_tail_capacity(*admission->ownership, options));
       if (admission->ownership->has_ended()) continue;
     }
-    may_be_stored |= attempt && attempt->may_be_stored();
+    may_be_stored |= mergeable.may_be_stored() || (attempt && attempt->may_be_stored());
     if (!pending.is_linked()) pending_writes_.push_back(pending);
     pending.is_overtaken = false;
     if (is_tenant_write) record_writer(origin, write.blocks);
@@ -255,21 +258,22 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (may_be_stored) FEDPOOL_COVER("client.write_sent_again");
     if (reads_blocks) {
       if (should_repeat_read(whole_blocks.status())) continue;
-      // The caller would start over, without the checks for a write that may be stored.
-      if (may_be_stored && whole_blocks.status() == make_inheritance_error())
-        co_return absl::AbortedError("the outcome of the write is unknown");
       if (!whole_blocks.ok()) co_return whole_blocks.status();
       sent.data = *std::move(whole_blocks);
     }
     FEDPOOL_CHECK(lock->is_granted() && (sent.data.empty() || sent.data.size() == sent.blocks.size() * kBlockBytes),
                   "the write of [{}, {}) with size={} lacks its lock or whole blocks", sent.blocks.begin,
                   sent.blocks.end, sent.data.size());
+    const RangeLock::MergeableWrites merged_writes = lock->list_mergeable_writes();
+    for (const MergeableWrite* merged : merged_writes) merged->copy_bytes(sent.data);
     attempt.reset();
     attempt_ownership = admission->ownership;
     if (attempt_ownership->get_state().is_clone && !FEDPOOL_PLANTED_BUG("clone.trim_ignores_kind"))
       attempt_ownership->skip_to_kind(sent.data.empty() ? EntryKind::kZeros : EntryKind::kData);
     sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
+    for (MergeableWrite* merged : merged_writes)
+      merged->join_attempt(sent, attempt_ownership, epochs_.get_settlement());
     if (is_tenant_write) attempt->mark_tenant_write();
     const bool is_exclusive =
         is_tenant_write && epochs_.get_claim() != nullptr && epochs_.get_claim()->get_record().has_holder();
@@ -285,7 +289,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     Status status = co_await attempt->replicate(QuorumWrite::Goal::kWriteQuorum);
     if (status.ok()) {
       progress_.success_time = gateway.runtime.get_time();
-      lock->mark_durable(progress_.success_time);
+      lock->mark_durable(progress_.success_time, sent.version);
       if (is_exclusive) epochs_.get_claim()->record_exclusive_write();
       throttle_.record_success(progress_.success_time - send_time);
       if (queued_write) history->preserve_write(std::move(queued_write), attempt->resolve_prior_extents());
@@ -387,20 +391,18 @@ Task<Status> ShardSession::wait_for_snapshot_space(TimePoint deadline) {
   FEDPOOL_COVER("snapshot.allowance_exhausted");
   const Runtime& runtime = locator_.get_pool().gateway.runtime;
   const Mutex::Guard lock = co_await snapshot_space_queue_.lock();
-  while (true) {
+  do {
     // A new epoch knows of the shortage once its history has read the control block.
     const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline, /*is_write=*/true);
+    if (absl::IsDeadlineExceeded(admission.status())) break;
     if (!admission.ok()) co_return admission.status();
     History& history = open_history();
-    const Status status = co_await History::Turn(history, /*is_exclusive=*/false).wait(deadline + kSpacePollInterval);
-    if (absl::IsCancelled(status)) continue;
+    if (!(co_await History::Turn(history, /*is_exclusive=*/false).wait(deadline + kSpacePollInterval)).ok()) continue;
     if (!history.lacks_space()) co_return absl::OkStatus();
-    if (runtime.get_time() >= deadline) {
-      co_return absl::ResourceExhaustedError(fmt::format("the snapshots of shard {} have no free space",
-                                                         locator_.get_route()->get_config().shard_index()));
-    }
-    co_await history.poll_space();
-  }
+    if (runtime.get_time() < deadline) co_await history.poll_space();
+  } while (runtime.get_time() < deadline);
+  co_return absl::ResourceExhaustedError(
+      fmt::format("the snapshots of shard {} have no free space", locator_.get_route()->get_config().shard_index()));
 }
 
 Task<Status> ShardSession::wait_for_tail_capacity(Ownership& ownership, RequestOptions& options) {

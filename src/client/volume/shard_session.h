@@ -18,7 +18,7 @@ struct ShardWrite {
   Buffer data;
   uint64_t first_byte = 0;
   // For a partial write to a clone. Covers `blocks`, and has the source's contents of list_edges(). If it is empty and
-  // an edge is inherited, the write fails with make_inheritance_error().
+  // an edge is inherited, the write fails with make_inheritance_error(), and no attempt of it has taken effect there.
   Buffer source_data;
   // The write stores what the blocks inherit, and fails with make_inheritance_error() unless all are inherited. It
   // changes no contents, and so needs no claim.

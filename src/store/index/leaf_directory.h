@@ -29,14 +29,21 @@ class LeafDirectory {
   // The remaining functions require a leaf at block 0.
 
   [[nodiscard]] LeafView find_leaf(uint64_t block_index) const;
-  // A lookup follows this many pointers to memory that is rarely in the CPU cache.
-  static constexpr int kPrefetchDepth = 4;
-  // Starts loading the target of the pointer at `depth`. It reads those before, so they should be loaded already.
-  void prefetch_leaf(uint64_t block_index, int depth) const;
+  // As Leaf::prefetch_extent(), for the pointers up to the leaf.
+  static constexpr int kPrefetchDepth = 2;
+  void prefetch_slots(uint64_t block_index, int depth) const;
   // Whether `blocks` consists of whole leaves.
   [[nodiscard]] bool is_aligned(BlockRange blocks) const;
   // Visits in order the leaves that overlap `blocks`. Returns false if `visitor` did.
-  bool visit_leaves(BlockRange blocks, LeafVisitor visitor) const;
+  template <typename Visitor>
+  bool visit_leaves(BlockRange blocks, Visitor visitor) const {
+    for (blocks = blocks.intersect(kAllBlocks); !blocks.empty();) {
+      const LeafView view = find_leaf(blocks.begin);
+      if (!visitor(view)) return false;
+      blocks.begin = view.blocks.end;
+    }
+    return true;
+  }
   // The same, but only those that may have a version above `after`.
   bool visit_leaves_above(BlockRange blocks, Version after, LeafVisitor visitor) const;
   // The leaves that `blocks` covers in part must have their pages.

@@ -9,8 +9,8 @@
 #include "base/test_hooks.h"
 #include "replication/volume_layout.h"
 #include "runtime/timeout.h"
-#include "simulation/seeded/availability.h"
 #include "simulation/seeded/random_choices.h"
+#include "simulation/seeded/snapshot_workload.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -85,10 +85,8 @@ std::vector<const CloneWorkload::Clone*> CloneWorkload::list_ancestors(const Che
 
 bool CloneWorkload::may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block) const {
   return std::ranges::any_of(list_ancestors(volume), [&](const Clone* clone) {
-    // As for a snapshot, the reachable copies of its address may be corrupt.
     return block < clone->source->get_block_count() &&
-           (!context_.corrupted_server_names.empty() ||
-            !must_serve_reads(context_, gateway, pool_id_, clone->source->map_block(block).shard_index));
+           !must_serve_snapshot_block(context_, gateway, *clone->source, clone->snapshot_name.snapshot_name, block);
   });
 }
 

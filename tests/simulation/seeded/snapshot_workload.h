@@ -85,4 +85,7 @@ class SnapshotWorkload {
   TaskScope operator_;
 };
 
+bool must_serve_snapshot_block(RunContext& context, SimulatedGateway& gateway, const CheckedVolume& volume,
+                               const std::string& snapshot_name, uint64_t block);
+
 }  // namespace fedpool::simulation

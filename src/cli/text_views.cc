@@ -382,6 +382,10 @@ std::string format_text(const admin::VolumeDetails& details) {
                                     describe_retention(*retention)});
   }
   add_limit_row(summary, details.volume.max_iops, details.volume.max_bandwidth);
+  if (details.volume.source) {
+    summary.add_row({"Clone of", fmt::format("{} ({})", admin::format_source_name(details.volume),
+                                             admin::format_source_state(details.volume))});
+  }
   if (const auto& exclusive = details.volume.exclusive) {
     summary.add_row({"Exclusive", exclusive->holder().empty() ? "no holder" : "held by " + exclusive->holder()});
     if (!exclusive->released_gateways().empty())

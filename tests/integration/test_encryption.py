@@ -124,6 +124,7 @@ def test_unaligned_writes_trims_snapshots_and_changed_blocks(fleet: Fleet) -> No
         with connect_libnbd(fleet.get_uri(export_name, "second")) as handle:
             assert handle.pread(VOLUME_BYTES, 0) == expected
             assert handle.pread(9, MIB + 3) == expected[MIB + 3 : MIB + 12]
+    assert "cannot be cloned" in fleet.cli.run_unchecked("volume", "clone", "db/disk@first", "db/clone").stderr
     extents = run_client("nbdinfo", "--map=qemu:dirty-bitmap:first", fleet.get_uri("db/disk@second", "second"))
     assert [line.split()[:2] for line in extents.splitlines() if "dirty" in line] == [[str(MIB), str(BLOCK_BYTES)]]
 

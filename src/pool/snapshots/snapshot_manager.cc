@@ -5,9 +5,11 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/log.h"
 #include "base/quantity.h"
 #include "pool/manager/change_confirmation.h"
+#include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/snapshot_space.h"
 #include "replication/volume_layout.h"
 
@@ -15,7 +17,11 @@ namespace fedpool::pool {
 namespace {
 
 constexpr Duration kLockTimeout = 30s;
-constexpr int kMaxCutAttemptCount = 3;
+constexpr int kMaxCutFailureCount = 3;
+// Until then, an interrupted cut does not count as a failure.
+constexpr Duration kInterruptedCutTimeout = 10s;
+constexpr Duration kMinCutRetryDelay = 50ms;
+constexpr Duration kMaxCutRetryDelay = 1s;
 constexpr Duration kCutTimeout = 8s;
 // A cleanup that is cut short keeps its progress.
 constexpr Duration kCleanupTimeout = 10min;
@@ -28,6 +34,7 @@ constexpr Duration kLimitTimeout = 2s;
 constexpr Duration kAllowanceTimeout = 8s;
 // Also the time that members have to report the effect of an expiry.
 constexpr Duration kExpiryCheckInterval = 1s;
+constexpr Duration kCloneCheckInterval = 5s;
 constexpr Duration kSpacePollInterval = 100ms;
 
 }  // namespace
@@ -103,7 +110,14 @@ Task<Result<uint64_t>> SnapshotManager::create_snapshots(const proto::CreateSnap
   if (const auto command = make_begin_command(state, request, 0); command.ok() && !command->volumes().empty())
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_below_limit());
   Status status;
-  for (int attempt = 1; attempt <= kMaxCutAttemptCount; ++attempt) {
+  const TimePoint retry_deadline = context_.get_time() + kInterruptedCutTimeout;
+  int attempt_count = 0;
+  for (int failure_count = 0; failure_count < kMaxCutFailureCount; ++attempt_count) {
+    // A move changes the config several times, and a change of the config or the owner interrupts a cut.
+    if (absl::IsAborted(status) && attempt_count > 1) {
+      const Duration delay = compute_backoff(kMinCutRetryDelay, kMaxCutRetryDelay, attempt_count - 2);
+      co_await sleep_for(context_.server.runtime, context_.server.runtime.get_random().add_jitter(delay));
+    }
     proto::SnapshotTask task;
     std::optional<uint64_t> created_id;
     FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change_([&] {
@@ -119,15 +133,18 @@ Task<Result<uint64_t>> SnapshotManager::create_snapshots(const proto::CreateSnap
       co_return absl::FailedPreconditionError("no snapshot was taken: " + get_message(confirmation.status()));
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_allowances(task));
     // A gateway that reaches the manager may be unable to reach a shard.
-    status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/attempt < kMaxCutAttemptCount, kCutTimeout);
-    if (!status.ok()) continue;
-    status = co_await commit_change_([&] { return make_complete_command(state, volume_ids, task.revision()); });
-    if (status.ok()) co_return task.revision();
-    if (!absl::IsAborted(status)) co_return status;
+    status =
+        co_await dispatcher_.run_task(task, /*may_use_gateway=*/failure_count + 1 < kMaxCutFailureCount, kCutTimeout);
+    if (status.ok()) {
+      status = co_await commit_change_([&] { return make_complete_command(state, volume_ids, task.revision()); });
+      if (status.ok()) co_return task.revision();
+      if (!absl::IsAborted(status)) co_return status;
+    }
+    if (!absl::IsAborted(status) || context_.get_time() >= retry_deadline) ++failure_count;
   }
   // The caller would take some of a runner's codes for an unknown outcome.
   co_return Status(absl::IsResourceExhausted(status) ? status.code() : absl::StatusCode::kAborted,
-                   fmt::format("no snapshot was taken in {} attempts: {}", kMaxCutAttemptCount, get_message(status)));
+                   fmt::format("no snapshot was taken in {} attempts: {}", attempt_count, get_message(status)));
 }
 
 Task<Status> SnapshotManager::wait_until_below_limit() {
@@ -173,7 +190,11 @@ Task<> SnapshotManager::expire_snapshots() {
   while (true) {
     co_await sleep_for(context_.server.runtime, kExpiryCheckInterval);
     if (context_.needs_recovery()) continue;
-    if (!find_expendable_snapshot(state)) co_await snapshots_changed_.wait();
+    if (!find_expendable_snapshot(state)) {
+      // The deletion or flattening of a clone notifies nothing.
+      const bool has_clones = !list_clone_sources(state).empty();
+      co_await snapshots_changed_.wait_until(has_clones ? context_.get_time() + kCloneCheckInterval : TimePoint::max());
+    }
     if (!choose_expiring_snapshot(state, context_.observations)) continue;
     // The cleanups in progress may free enough. Later ones do not delay the expiry.
     const TimePoint deadline = context_.get_time() + kMaxCleanupRetryDelay;
@@ -236,6 +257,17 @@ ResponseTask<proto::DeleteSnapshotRequest> SnapshotManager::handle_request(proto
   FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
   FEDPOOL_CO_RETURN_IF_ERROR(status);
   proto::DeleteSnapshotRequest::Response response;
+  response.set_warning(*confirmation);
+  co_return response;
+}
+
+ResponseTask<proto::FlattenVolumeRequest> SnapshotManager::handle_request(proto::FlattenVolumeRequest request) {
+  const Status status = co_await commit_change_([&] { return make_flatten_command(context_.state, request); });
+  flatten_scheduler_.start_tasks();
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  const Confirmation confirmation = co_await confirm_catalog(context_);
+  FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
+  proto::FlattenVolumeRequest::Response response;
   response.set_warning(*confirmation);
   co_return response;
 }

@@ -92,8 +92,9 @@ Result<VolumeSource> resolve_source(const ReplicatedState& state, const VolumeSo
   }
   FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), *volume));
   if (volume->has_key_check()) {
-    return absl::FailedPreconditionError(fmt::format(
-        "snapshot {}@{} is encrypted, and cannot be cloned; copy its export to a new volume", volume_name, snapshot->name()));
+    return absl::FailedPreconditionError(
+        fmt::format("snapshot {}@{} is encrypted, and cannot be cloned; copy its export to a new volume", volume_name,
+                    snapshot->name()));
   }
   if (size_bytes < snapshot->size_bytes()) {
     return absl::InvalidArgumentError(fmt::format("--size must be at least the {} of snapshot {}@{}, but is {}",

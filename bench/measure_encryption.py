@@ -15,7 +15,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 from harness.fleet import Fleet, run_fleet
 
 KEY_PROGRAM = Path(__file__).resolve().parents[1] / "packaging/fedpool-key-directory"
-POOL_FLAGS = {"plain": [], "encrypted": ["--encrypt"]}
+POOL_FLAGS: dict[str, list[str]] = {"plain": [], "encrypted": ["--encrypt"]}
 WORKLOADS = [("write", 4096, 32), ("read", 4096, 32), ("write", 1 << 20, 4), ("read", 1 << 20, 4)]
 REPETITION_COUNT = 5
 DURATION_S = 2

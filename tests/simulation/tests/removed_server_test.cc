@@ -250,6 +250,28 @@ TEST(RemovedServer, CannotCancelItsDrain) {
   EXPECT_OK(cluster.write_block(pool_id, 0, make_block(1)));
 }
 
+// The recovery has no plan until the former disk is removed too, which is the first step that the refusal names.
+TEST(RemovedServer, BlocksADeletionOnlyUntilItsFormerDiskIsRemovedAndRecovered) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 2});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
+  SimulatedServer& server = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
+  server.crash();
+  server.restore_disk({});
+  server.start();
+  cluster.advance_time(20s);
+  remove_servers(cluster, {&server});
+  cluster.advance_time(20s);
+  cluster.retire_server(server);
+  cluster.refresh_join_addresses();
+  cluster.advance_time(20s);
+
+  const auto delete_pool = [&] { return cluster.run_task(cluster.get_admin().delete_pool("db")); };
+  ASSERT_THAT(delete_pool(), has_error(absl::StatusCode::kFailedPrecondition, "run `fedpool server remove` and"));
+  EXPECT_EQ(cluster.plan_recovery()->plan_id(), 0);
+  ASSERT_OK(remove_and_recover(cluster, {server.get_name()}));
+  EXPECT_OK(delete_pool());
+}
+
 TEST(RemovedServer, IsNotListedAsDownAfterItsExit) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     LoadedCluster cluster({.seed = seed, .rack_count = 4, .servers_per_rack = 2});

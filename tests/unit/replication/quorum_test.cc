@@ -186,6 +186,17 @@ TEST(ConfigTransitions, ConvergenceFreesNoCopyWhileReplicasShareARack) {
   }
 }
 
+// The destination of the cancelled move may have restarted in a further rack that the config does not show yet.
+TEST(ConfigTransitions, KnownIssueShardWithTooFewReplicasFreesACopyBesideAReplica) {
+  const proto::ShardConfig config = complete_sync(begin_move(make_config(3, 0), make_members(1, 2), 3));
+  MemberList next_replicas(config.replicas().begin(), config.replicas().end());
+  next_replicas.back() = make_members(10, 1).front();
+  next_replicas.back().mutable_server()->set_rack(config.replicas(1).server().rack());
+  const proto::ShardConfig cancelled = cancel_move(begin_move(config, next_replicas, 3));
+  ASSERT_EQ(ShardQuorum(cancelled).get_former_members().count(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(keeps_copies_after_sync(cancelled)), "keeps_copies_after_sync");
+}
+
 TEST(ConfigTransitions, LossOfEveryReplicaIsAcceptedOnlyWithANewReplica) {
   proto::ShardConfig config = make_config(2, 1);
   for (const GrantId grant_id : {GrantId{1}, GrantId{2}}) {

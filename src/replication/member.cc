@@ -276,6 +276,7 @@ const proto::WriterRecord& Member::refresh_writer(VolumeId volume_id, VolumeStat
   state.writer.set_revision(volume_set_->revision);
   const auto holder = volume_set_->holders.find(volume_id);
   if (holder != volume_set_->holders.end()) state.writer.set_holder(holder->second);
+  state.writer.set_is_retained(volume_set_->retained_ids.contains(volume_id));
   return state.writer;
 }
 
@@ -305,7 +306,7 @@ bool Member::has_extents(VolumeId volume_id) const {
   return summary.digest != 0 && summary.version_bound > get_handed_off_version();
 }
 
-Task<Status> Member::write_blocks(store::BlockWrite write, bool has_reservation) {
+Task<Status> Member::write_blocks(store::BlockWrite&& write, bool has_reservation) {
   RunningWrite running{.number = ++write_count_};
   running_writes_.push_back(running);
   const VolumeId volume_id = write.object_id.volume_id;

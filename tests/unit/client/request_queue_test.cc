@@ -1,6 +1,7 @@
 // Requests that wait in a gateway for the budget, the bulk window or a quorum.
 
 #include "runtime/parallel.h"
+#include "simulation/runtime/planted_bug.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -209,7 +210,8 @@ TEST_F(RequestQueue, WritesOfOneBlockDoNotTimeOutWhileEarlierOnesComplete) {
   simulation.get_network().get_conditions().min_latency = simulation.get_network().get_conditions().max_latency = 10ms;
   const TimePoint start_time = simulation.get_time();
   EXPECT_OK(simulation.run_task(run_until_failure(gateway.process, kWriteCount, kWriteCount, [&](size_t index) {
-    return gateway.volume.write(index, Buffer::allocate_zeroed(1), gateway);
+    // Each overlaps the previous one, so that none is merged.
+    return gateway.volume.write(index, Buffer::allocate_zeroed(2), gateway);
   })));
   EXPECT_GT((simulation.get_time() - start_time) / 1s, 30);
 }
@@ -249,14 +251,15 @@ class SectorWrites : public RequestQueue {
   static constexpr size_t kSectorBytes = 512;
   static constexpr size_t kSectorCount = kBlockBytes / kSectorBytes;
 
-  // Writes the value index + 2 to each sector of block 0 at once.
+  // Writes the value index + 2.
+  Task<> write_sector(Gateway& gateway, size_t index) {
+    const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kSectorBytes, index + 2));
+    statuses.push_back(co_await gateway.volume.write(index * kSectorBytes, data, gateway));
+  }
+
+  // Writes each sector of block 0 at once.
   void start_sector_writes(Gateway& gateway) {
-    for (size_t index = 0; index < kSectorCount; ++index) {
-      gateway.tasks.spawn([&, index]() -> Task<> {
-        const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kSectorBytes, index + 2));
-        statuses.push_back(co_await gateway.volume.write(index * kSectorBytes, data, gateway));
-      });
-    }
+    for (size_t index = 0; index < kSectorCount; ++index) gateway.tasks.spawn(write_sector(gateway, index));
   }
 
   bool wait_for_results() {
@@ -281,14 +284,32 @@ class SectorWrites : public RequestQueue {
     return simulation.run_task(servers[0].instance->store->read_blocks(object_id, {0, 1}))->extents.front().version;
   }
 
+  // The read that precedes a partial write may first wait for a stalled disk.
+  void wait_for_new_version() {
+    const Version version = get_stored_version();
+    const TimePoint deadline = simulation.get_time() + 5s;
+    while (get_stored_version() == version && simulation.get_time() < deadline) simulation.advance_time(10ms);
+    ASSERT_GT(get_stored_version(), version);
+  }
+
   std::vector<Status> statuses;
 };
+
+TEST_F(SectorWrites, OfOneBlockShareOneVersion) {
+  Gateway& gateway = create_writer();
+  const Version version = get_stored_version();
+  start_sector_writes(gateway);
+  ASSERT_TRUE(wait_for_results());
+  EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
+  EXPECT_EQ(get_stored_version(), (Version{version.epoch, version.sequence + 1}));
+  expect_sectors(gateway);
+}
 
 TEST_F(SectorWrites, AreRepeatedTogetherInALaterEpoch) {
   Gateway& gateway = create_writer();
   servers[2].device.set_stalled(true);
   start_sector_writes(gateway);
-  simulation.advance_time(100ms);
+  wait_for_new_version();
   ASSERT_THAT(statuses, testing::IsEmpty());
   const uint64_t epoch = get_stored_version().epoch;
   ASSERT_EQ(read_block(add_gateway(), 1), 0);
@@ -296,6 +317,65 @@ TEST_F(SectorWrites, AreRepeatedTogetherInALaterEpoch) {
   ASSERT_TRUE(wait_for_results());
   EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
   EXPECT_GT(get_stored_version().epoch, epoch);
+  expect_sectors(gateway);
+}
+
+TEST_F(SectorWrites, DoNotTakeEffectAgainAfterAnotherGatewaysWrite) {
+  Gateway& gateway = create_writer();
+  servers[2].device.set_stalled(true);
+  start_sector_writes(gateway);
+  wait_for_new_version();
+  gateway.process.pause();
+  servers[2].device.set_stalled(false);
+  Gateway& other = add_gateway();
+  ASSERT_OK(write_blocks(other, 1, 1));
+  ASSERT_OK(write_blocks(other, 0, 99));
+  simulation.get_network().reset_connections(gateway.process);
+  gateway.process.resume();
+  ASSERT_TRUE(wait_for_results());
+  EXPECT_THAT(statuses, testing::Each(statuses.front()));
+  const Result<Buffer> data = simulation.run_task(other.volume.read(0, kBlockBytes));
+  ASSERT_OK(data);
+  EXPECT_EQ(std::ranges::count(*data, 99), kBlockBytes);
+}
+
+// The parameter is whether the planted bug is enabled, which the test must then reveal.
+class CancelledSectorWrite : public SectorWrites, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(PlantedBug, CancelledSectorWrite, testing::Bool());
+
+TEST_P(CancelledSectorWrite, TakesNoEffectAfterALaterRead) {
+  const auto bug = simulation::enable_planted_bug("merged_write_outlives_cancellation");
+  test_hooks::get_planted_bugs().at("merged_write_outlives_cancellation") = GetParam();
+  Gateway& gateway = create_writer();
+  servers[2].device.set_stalled(true);
+  const auto read_second_sector = [&] {
+    return simulation.run_task(gateway.volume.read(kSectorBytes, kSectorBytes)).value().data()[0];
+  };
+  TaskScope first_write, second_write;
+  first_write.spawn(write_sector(gateway, 0));
+  second_write.spawn(write_sector(gateway, 1));
+  wait_for_new_version();
+  second_write.cancel_all();
+  const uint8_t value = read_second_sector();
+  ASSERT_THAT(statuses, testing::IsEmpty());
+  servers[2].device.set_stalled(false);
+  ASSERT_TRUE(simulation.wait_until([&] { return first_write.is_empty(); }, 1min));
+  EXPECT_THAT(statuses, testing::ElementsAre(absl::OkStatus()));
+  EXPECT_EQ(read_second_sector() != value, GetParam());
+}
+
+TEST_F(SectorWrites, SucceedAfterTheCancellationOfTheFirst) {
+  Gateway& gateway = create_writer();
+  servers[2].device.set_stalled(true);
+  TaskScope first_write;
+  first_write.spawn(write_sector(gateway, 0));
+  for (size_t index = 1; index < kSectorCount; ++index) gateway.tasks.spawn(write_sector(gateway, index));
+  wait_for_new_version();
+  first_write.cancel_all();
+  servers[2].device.set_stalled(false);
+  gateway.tasks.spawn(write_sector(gateway, 0));
+  ASSERT_TRUE(wait_for_results());
+  EXPECT_THAT(statuses, testing::Each(absl::OkStatus()));
   expect_sectors(gateway);
 }
 

@@ -186,15 +186,25 @@ TEST(ConfigTransitions, ConvergenceFreesNoCopyWhileReplicasShareARack) {
   }
 }
 
-// The destination of the cancelled move may have restarted in a further rack that the config does not show yet.
-TEST(ConfigTransitions, KnownIssueShardWithTooFewReplicasFreesACopyBesideAReplica) {
+TEST(ConfigTransitions, ConvergenceFreesNoCopyOnAnotherServerWhileReplicasAreTooFew) {
   const proto::ShardConfig config = complete_sync(begin_move(make_config(3, 0), make_members(1, 2), 3));
-  MemberList next_replicas(config.replicas().begin(), config.replicas().end());
-  next_replicas.back() = make_members(10, 1).front();
-  next_replicas.back().mutable_server()->set_rack(config.replicas(1).server().rack());
-  const proto::ShardConfig cancelled = cancel_move(begin_move(config, next_replicas, 3));
-  ASSERT_EQ(ShardQuorum(cancelled).get_former_members().count(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(keeps_copies_after_sync(cancelled)), "keeps_copies_after_sync");
+  MemberList added = make_members(10, 1);
+  added.front().mutable_server()->set_rack(config.replicas(0).server().rack());
+  const proto::ShardConfig with_standby = set_standbys(config, added);
+  EXPECT_FALSE(keeps_copies_after_sync(with_standby));
+  EXPECT_TRUE(keeps_copies_after_sync(
+      record_disk_state(with_standby, GrantId{added.front().grant_id()}, proto::ShardMember::REMOVED)));
+  *added.front().mutable_server() = config.replicas(0).server();
+  EXPECT_TRUE(keeps_copies_after_sync(set_standbys(config, added)));
+}
+
+TEST(ConfigTransitions, PartialRepairFreesOnlyCopiesInTheRacksOfItsReplicas) {
+  const proto::ShardConfig single = complete_sync(begin_move(make_config(3, 0), make_members(1, 1), 3));
+  const proto::ShardConfig moving = begin_move(single, make_members(1, 2), 3);
+  MemberList standbys = make_members(10, 1);
+  EXPECT_FALSE(keeps_copies_after_sync(set_standbys(moving, standbys)));
+  standbys.front().mutable_server()->set_rack(moving.next_replicas(1).server().rack());
+  EXPECT_TRUE(keeps_copies_after_sync(set_standbys(moving, standbys)));
 }
 
 TEST(ConfigTransitions, LossOfEveryReplicaIsAcceptedOnlyWithANewReplica) {

@@ -132,7 +132,9 @@ bool ShardSession::overtake_preceding_writes(const Ownership& ownership, BlockRa
 }
 
 ShardSession::PendingWrite* ShardSession::find_pending_write(const Ownership& ownership, Version version) {
-  if (version <= ownership.get_state().commit_state.get_watermark()) return nullptr;
+  // Another gateway may have read a version of an earlier epoch, also while a history holds the watermark below it.
+  if (version.epoch != ownership.get_epoch() || version <= ownership.get_state().commit_state.get_watermark())
+    return nullptr;
   const auto write =
       std::ranges::find_if(pending_writes_, [&](const PendingWrite& other) { return other.version == version; });
   return write == pending_writes_.end() ? nullptr : &*write;

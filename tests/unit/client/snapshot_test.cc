@@ -233,6 +233,32 @@ TEST_F(SnapshotTest, ReadOfAWriteWithoutAnEntryDeposesNoGateway) {
   EXPECT_EQ(read_snapshot_block(reader, 1, kBlock), 1);
 }
 
+// The write is on every replica, so no settlement rewrites it, and the held watermark stays below it.
+TEST_F(SnapshotTest, WriterDoesNotSkipItsUnacknowledgedWriteThatAnotherGatewayHasRead) {
+  constexpr uint64_t kSectorBytes = 512;
+  Gateway& writer = prepare_shard(3, 0);
+  Gateway& reader = add_gateway();
+  const auto read_first_byte = [&](Gateway& gateway) -> Task<int> {
+    const Result<Buffer> data = co_await gateway.volume.read(kBlock * kBlockBytes, kSectorBytes);
+    gateway.process.pause();
+    co_return data.ok() ? *data->data() : kFailedRead;
+  };
+  writer.tasks.spawn([&]() -> Task<> {
+    writer.started_write_status = co_await writer.volume.write(
+        kBlock * kBlockBytes, Buffer::copy_from(std::vector<uint8_t>(kSectorBytes, 2)), writer);
+  });
+  const auto is_stored = [&] { return get_usage(0).retained_bytes > 0; };
+  ASSERT_TRUE(simulation.wait_until(is_stored, 1s, 0s));
+  writer.process.pause();
+  simulation.advance_time(100ms);
+  simulation.get_network().reset_connections(writer.process);
+
+  ASSERT_EQ(simulation.run_task(read_first_byte(reader)), 2);
+  ASSERT_FALSE(writer.started_write_status);
+  writer.process.resume();
+  EXPECT_EQ(simulation.run_task(read_first_byte(writer)), 2);
+}
+
 TEST_F(SnapshotTest, EntryGoesToTheStandbyOfADeadReplica) {
   Gateway& gateway = prepare_shard(3, 1);
   stop_server(2);

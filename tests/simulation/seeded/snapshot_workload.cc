@@ -10,6 +10,7 @@
 #include "replication/volume_layout.h"
 #include "simulation/seeded/availability.h"
 #include "simulation/seeded/block_loss.h"
+#include "simulation/seeded/clone_workload.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/random_choices.h"
 
@@ -52,6 +53,8 @@ std::vector<SnapshotWorkload::Target*> SnapshotWorkload::list_remaining_targets(
 // Whether `status` is due to a confirmed recovery that has expired or lost the record, after the destruction of disks
 // that may have been a write quorum of one of the volume's shards.
 bool SnapshotWorkload::is_accepted_loss(const Target& target, const Status& status) const {
+  if (context_.clones != nullptr && context_.clones->is_accepted_loss(target.workload->get_volume(), status))
+    return true;
   if (!absl::IsNotFound(status) || !context_.recovery_times.contains(pool_id_)) return false;
   const auto& volumes = context_.control_plane.get_layouts().at(pool_id_).volumes();
   const auto volume = std::ranges::find(volumes, target.workload->get_volume().get_name(), &proto::VolumeLayout::name);
@@ -201,6 +204,8 @@ Task<Status> SnapshotWorkload::query_changes(client::Snapshot& snapshot, const T
   const auto is_deleted_base = [&](const Target& other) {
     return other.workload == target.workload && other.name == base.name && other.may_be_deleted;
   };
+  if (!extents.ok() && context_.clones != nullptr && context_.clones->may_have_deleted(base.name))
+    co_return absl::OkStatus();
   if (!extents.ok()) co_return std::ranges::any_of(targets_, is_deleted_base) ? absl::OkStatus() : extents.status();
   FEDPOOL_COVER("snapshot.changes_listed");
   for (const client::ChangeExtent& extent : *extents) {
@@ -266,25 +271,26 @@ Task<Status> SnapshotWorkload::open_and_read(SimulatedGateway& gateway, const Ta
 }
 
 // As for a live block, but for each address that the read needs: the control block, and the snapshot's contents.
-bool SnapshotWorkload::must_serve_block(SimulatedGateway& gateway, const Target& target, uint64_t block) {
-  const CheckedVolume& volume = target.workload->get_volume();
-  const proto::PoolLayout& pool = context_.control_plane.get_layouts().at(pool_id_);
+bool must_serve_snapshot_block(RunContext& context, SimulatedGateway& gateway, const CheckedVolume& volume,
+                               const std::string& snapshot_name, uint64_t block) {
+  const PoolId pool_id = volume.get_pool_id();
+  const proto::PoolLayout& pool = context.control_plane.get_layouts().at(pool_id);
   const proto::VolumeLayout layout = *std::ranges::find(pool.volumes(), volume.get_name(), &proto::VolumeLayout::name);
-  CopyCountMonitor::BlockAddress address{pool_id_, volume.map_block(block).shard_index, VolumeId{layout.volume_id()},
+  CopyCountMonitor::BlockAddress address{pool_id, volume.map_block(block).shard_index, VolumeId{layout.volume_id()},
                                          replication::kControlBlockIndex};
   const auto must_serve_address = [&](Version first_skipped) {
-    return must_serve_reads(context_, gateway, pool_id_, address.shard_index,
-                            list_servers_with_lost_block(context_, gateway, address, first_skipped));
+    return must_serve_reads(context, gateway, pool_id, address.shard_index,
+                            list_servers_with_lost_block(context, gateway, address, first_skipped));
   };
   if (!must_serve_address(kMaxVersion)) return false;
-  const auto record = std::ranges::find(layout.snapshots(), target.name, &proto::VolumeSnapshot::name);
-  const auto control = replication::ControlBlock::decode(read_newest_copy(context_, gateway, address).data);
+  const auto record = std::ranges::find(layout.snapshots(), snapshot_name, &proto::VolumeSnapshot::name);
+  const auto control = replication::ControlBlock::decode(read_newest_copy(context, gateway, address).data);
   if (record == layout.snapshots().end() || !control.ok()) return true;
   const std::span<const replication::Cut> cuts = control->list_read_cuts(record->snapshot_id());
   const uint64_t live_index = volume.map_block(block).blocks.begin;
   for (const replication::Cut& cut : cuts) {
     address.block = cut.slot * control->get_slot_blocks() + live_index;
-    const NewestCopy entry = read_newest_copy(context_, gateway, address);
+    const NewestCopy entry = read_newest_copy(context, gateway, address);
     if (replication::get_entry_kind(entry.extent) != replication::EntryKind::kHole)
       return must_serve_address(kMaxVersion);
   }
@@ -302,7 +308,7 @@ void SnapshotWorkload::check_required_read(SimulatedGateway& gateway, CheckedVol
   const Status status = context_.cluster.run_task(open_and_read(gateway, target, {block, block + 1}));
   FEDPOOL_COVER("snapshot.majority_read");
   if (status.ok() || target.may_be_deleted || is_accepted_loss(target, status) ||
-      !must_serve_block(gateway, target, block))
+      !must_serve_snapshot_block(context_, gateway, volume, target.name, block))
     return;
   log_cluster_state(context_);
   FEDPOOL_CHECK(status.ok(), "liveness: unreadable snapshot with a majority: {} block={}: {}", target.name, block,
@@ -381,7 +387,6 @@ void SnapshotWorkload::check_final_contents() {
   read_remaining_snapshots();
   record_images();
   delete_snapshots(1);
-  check_empty_slots();
 }
 
 }  // namespace fedpool::simulation

@@ -28,6 +28,6 @@ run_linter '*.cc *.h' clang-format-19 --dry-run --Werror
 run_linter '*.py' ruff format --check --quiet
 run_linter '*.py' ruff check --quiet
 run_linter '*.py :!tests' /usr/bin/python3 -m mypy
-run_linter '*.sh .ci/run' shellcheck
+run_linter '*.sh .ci/run packaging/fedpool-key-directory' shellcheck
 run_linter '*.cc' --max-args=1 --max-procs="$(nproc)" clang-tidy-19 -p build/test --quiet --extra-arg=-fno-caret-diagnostics
 exit "$exit_code"

@@ -7,6 +7,7 @@
 #include <ctime>
 #include <numeric>
 
+#include "runtime/parallel.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace fedpool::simulation {
@@ -46,6 +47,13 @@ class WidePool {
         check_status(
             cluster_.run_task(cluster_.get_admin().create_volume("db", fmt::format("disk-{}", index), kMiB)).status());
       }
+    });
+    measure_phase("200 at once", 0s, [&] {
+      constexpr size_t kVolumeCount = 200;
+      const auto create_volume = [&](size_t index) -> Task<> {
+        check_status((co_await cluster_.get_admin().create_volume("db", fmt::format("vm-{}", index), kMiB)).status());
+      };
+      cluster_.run_task(run_in_parallel(cluster_.get_admin_process(), kVolumeCount, kVolumeCount, create_volume));
     });
     measure_phase("10 statuses", 5s, [&] {
       for (int index = 0; index < 10; ++index)

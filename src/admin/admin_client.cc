@@ -289,7 +289,8 @@ Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string po
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool});
+  std::vector<proto::PoolStatus> statuses =
+      co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool}, {.waits_for_late_manager = true});
   co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
   co_return statuses.front();
 }

@@ -214,7 +214,9 @@ class AdminClient {
   Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
   Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull);
   // Asks only the directory.
-  Task<Result<std::vector<proto::PoolRef>>> list_registered_pools() { return directory_.list_pools(); }
+  Task<Result<std::vector<proto::PoolRef>>> list_registered_pools() {
+    return directory_.list_pools(/*accepts_partial_list=*/false, directory::kStatusSilenceTimeout);
+  }
   // Oldest first.
   Task<Result<std::vector<proto::PoolEvent>>> list_pool_events(std::string pool_name);
   // Covers the last `duration`, and more if a recorded period spans its start.

@@ -191,7 +191,7 @@ class DirectoryClient::Implementation {
   // voters run for an election, or with `accepts_stale_answer`.
   template <typename Request, typename Predicate>
   Task<QueryResult<Request>> run_query(Request request, Duration timeout, Predicate is_usable,
-                                       bool accepts_stale_answer = false) {
+                                       bool accepts_stale_answer = false, Duration silence_timeout = kLeaderTimeout) {
     auto response = co_await call_leader(
         request, endpoint_.get_round_trip().extend_delay(kPromptTimeout, rpc::kTimeoutRoundTripCount));
     if (response.ok()) co_return {std::move(response), true};
@@ -204,7 +204,7 @@ class DirectoryClient::Implementation {
     const bool has_usable_answer = newest != nullptr && is_usable(*newest);
     const bool expects_leader = !accepts_stale_answer && answers.has_majority(leader_client_->get_voters().size());
     if (timeout > 0s && (expects_leader || !has_usable_answer)) {
-      response = co_await call_leader(request, timeout);
+      response = co_await call_leader(request, newest != nullptr ? timeout : std::min(timeout, silence_timeout));
       if (response.ok()) co_return {std::move(response), true};
     }
     if (has_usable_answer) response = *newest;
@@ -411,14 +411,14 @@ Task<Result<proto::PoolLayout>> DirectoryClient::fetch_current_layout(std::strin
   co_return std::move(*answer->mutable_layout());
 }
 
-Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accepts_partial_list) {
+Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accepts_partial_list, Duration silence_timeout) {
   const auto is_usable = [](const auto& /*page*/) { return true; };
   std::vector<proto::PoolRef> pools;
   proto::ListDirectoryRequest request;
   bool is_complete = true;
   bool has_leader = false;
   while (true) {
-    auto result = co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list);
+    auto result = co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list, silence_timeout);
     auto& page = result.response;
     has_leader = result.is_current;
     is_complete &= (result.is_current || !accepts_partial_list) && page.ok() && !page->may_lack_pools() &&

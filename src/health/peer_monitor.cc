@@ -7,6 +7,7 @@
 #include "base/server_ref.h"
 #include "base/task_scope.h"
 #include "base/test_hooks.h"
+#include "base/throttle.h"
 #include "health/heartbeat.pb.h"
 #include "runtime/condition.h"
 
@@ -30,10 +31,19 @@ constexpr Duration kHeartbeatTimeout = 30s;
 // A late answer explains a silence of this multiple of its round trip, which covers the handshake of a new link.
 constexpr int kExplainedRoundTripCount = 5;
 constexpr Duration kMaxExplainedSilence = 1min;
+// Bounds the round trip of a datagram. A later one was probably held by a paused process.
+constexpr Duration kDatagramTimeout = 30s;
+constexpr Duration kHostCountInterval = 10s;
 constexpr Duration kMinLateRoundTrip = 100ms;
 constexpr size_t kMaxReportedSilenceCount = 8;
 // A silence that another server noticed longer before this one has a different cause, such as a partition.
 constexpr Duration kMaxDetectionSkew = 3s;
+
+Duration compute_explained_silence(Duration round_trip) {
+  return round_trip < kMaxMissedTickCount * kTickInterval
+             ? 0s
+             : std::min(kExplainedRoundTripCount * round_trip, kMaxExplainedSilence);
+}
 
 class Watch final : public PeerWatch, public ListHook {
  public:
@@ -69,16 +79,14 @@ struct Peer {
   bool is_reachable = false;   // The latest heartbeat to the peer has succeeded.
   bool is_answer_due = false;  // A heartbeat has failed or is pending.
   Duration round_trip{};       // Of the latest answered heartbeat to the peer.
+  // A late datagram explains the silence until then. Heartbeats cannot, once the queue outlasts their link's timeouts.
+  TimePoint explanation_end_time = TimePoint::min();
   TaskScope locator;
   TaskScope calls;
 
   [[nodiscard]] bool was_answer_late() const { return round_trip > kTickInterval; }
   // Returns for how long the peer may be silent because it is overloaded, even if no other server is.
-  [[nodiscard]] Duration get_explained_silence() const {
-    return round_trip < kMaxMissedTickCount * kTickInterval
-               ? 0s
-               : std::min(kExplainedRoundTripCount * round_trip, kMaxExplainedSilence);
-  }
+  [[nodiscard]] Duration get_explained_silence() const { return compute_explained_silence(round_trip); }
   // After a pause of the peer, the next heartbeat ends that allowance.
   [[nodiscard]] bool is_urgent() const {
     return get_explained_silence() > 0s || std::ranges::any_of(watches, &Watch::is_urgent);
@@ -206,9 +214,19 @@ class HeartbeatMonitor final : public PeerMonitor {
       }
       update_liveness(peer);
     }
+    if (host_count_throttle_.try_acquire(runtime_.get_time())) count_host_servers();
     local_.is_disk_stalled = get_local_heartbeat().is_disk_stalled();
     update_liveness(local_);
     if (!peers_.empty() || !local_.watches.empty()) schedule_tick();
+  }
+
+  // Keeps the maximum, because the gossip takes the servers of a congested host for down.
+  void count_host_servers() {
+    const uint32_t host_id = local_.state.server.host_id();
+    uint32_t count = 1;
+    membership_.visit_rack_peers(
+        [&](const proto::ServerRecord& peer) { count += host_id != 0 && peer.server().host_id() == host_id ? 1 : 0; });
+    local_.state.host_server_count = std::max(local_.state.host_server_count, count);
   }
 
   // Of two servers that watch each other, the one that was called last waits a tick longer, and so keeps being called.
@@ -224,7 +242,8 @@ class HeartbeatMonitor final : public PeerMonitor {
         kMaxMissedTickCount + 2 * rpc::kTimeoutRoundTripCount * endpoint_.get_round_trip().get_median() / kTickInterval;
     peer.is_silent |= ++peer.missed_tick_count >= limit;
     if (peer.missed_tick_count == 1) notify_subscribers(peer);
-    const bool is_explained = is_widespread || peer.missed_tick_count * kTickInterval < peer.get_explained_silence();
+    const bool is_explained = is_widespread || peer.missed_tick_count * kTickInterval < peer.get_explained_silence() ||
+                              runtime_.get_time() < peer.explanation_end_time;
     const double overload = std::max(endpoint_.get_round_trip().get_saturation(), is_explained ? kOverloadDiscount : 0);
     peer.state.unobserved_time += runtime_.get_time() - tick_time_ + from_seconds(to_seconds(kTickInterval) * overload);
     const bool is_recent = peer.missed_tick_count <= kLongSilenceTickCount + peer.state.unobserved_time / kTickInterval;
@@ -234,7 +253,15 @@ class HeartbeatMonitor final : public PeerMonitor {
     if (!peer.is_call_pending && (is_recent || tick_count_ % kSlowHeartbeatTickCount == 0)) {
       start_heartbeat(peer, peer.state.server.address());
     }
+    if (is_recent && peer.missed_tick_count % kSlowHeartbeatTickCount == 2) peer.calls.spawn(measure_delay(peer));
     if (peer.is_silent && !peer.state.is_fenced && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
+  }
+
+  // A prompt acknowledgment explains nothing: the peer then refuses or loses connections, and counts as failed.
+  Task<> measure_delay(Peer& peer) {
+    const std::optional<Duration> delay = co_await membership_.measure_round_trip(peer.state.server, kDatagramTimeout);
+    if (!delay || !peer.is_answer_due) co_return;
+    peer.explanation_end_time = runtime_.get_time() + compute_explained_silence(*delay);
   }
 
   void notify_subscribers(Peer& peer) {
@@ -329,12 +356,14 @@ class HeartbeatMonitor final : public PeerMonitor {
   void accept_heartbeat(Peer& peer, const proto::HeartbeatState& heartbeat) {
     peer.missed_tick_count = 0;
     peer.state.unobserved_time = {};
+    peer.explanation_end_time = TimePoint::min();
     peer.is_silent = peer.is_answer_due = false;
     peer.is_disk_stalled = heartbeat.is_disk_stalled();
     if (peer.is_disk_stalled) peer.state.was_only_late = false;
     peer.state.server.set_host_id(heartbeat.host_id());  // These change only with the incarnation.
     peer.state.server.set_host_record_id(heartbeat.host_record_id());
     peer.state.server.set_reboot_time_s(heartbeat.reboot_time_s());
+    peer.state.host_server_count = heartbeat.host_server_count();
     update_field(peer, peer.state.incarnation, Incarnation{heartbeat.incarnation()});
     update_field(peer, peer.state.is_draining, heartbeat.is_draining());
     update_field(peer, peer.state.has_undrained_grants, heartbeat.has_undrained_grants());
@@ -394,6 +423,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     heartbeat.set_host_id(local_.state.server.host_id());
     heartbeat.set_host_record_id(local_.state.server.host_record_id());
     heartbeat.set_reboot_time_s(local_.state.server.reboot_time_s());
+    heartbeat.set_host_server_count(local_.state.host_server_count);
     heartbeat.set_is_disk_stalled(is_disk_stalled_ && is_disk_stalled_());
     heartbeat.set_is_draining(local_.state.is_draining);
     heartbeat.set_has_undrained_grants(local_.state.has_undrained_grants);
@@ -416,6 +446,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   std::vector<ServerId> recently_silent_ids_;  // Keys of peers_, as of the last tick.
   uint64_t tick_count_ = 1;
   TimePoint tick_time_;
+  Throttle host_count_throttle_{kHostCountInterval};
   Timer tick_timer_;
   rpc::Registration registration_;
   rpc::Registration check_registration_;

@@ -30,6 +30,8 @@ struct PeerState {
   bool is_fenced = false;     // See Membership::is_fenced(). Implies !is_responsive.
   bool is_draining = false;
   bool has_undrained_grants = false;  // Implies is_draining.
+  // The running servers of its rack that share its host, including itself. Its change does not call listeners.
+  uint32_t host_server_count = 1;
 
   // Whether the peer is replaced without a grace period.
   [[nodiscard]] bool is_gone() const { return (is_removed && !is_responsive) || is_replaced; }

@@ -1,5 +1,7 @@
 #include "membership/failure_detector.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cmath>
 
 #include "base/log.h"
@@ -52,6 +54,20 @@ Task<> FailureDetector::probe_rack() {
   while (!probes_.empty()) {
     if (!co_await probe_finished_.wait_until(start + kRackProbeTimeout)) break;
   }
+}
+
+Task<std::optional<Duration>> FailureDetector::measure_round_trip(proto::ServerRef server, Duration timeout) {
+  const TimePoint start_time = runtime_.get_time();
+  Probe probe(runtime_);
+  const std::pair key(ServerId{server.server_id()}, probe.sequence);
+  measurements_[key] = &probe.answered;
+  const absl::Cleanup remove_measurement = [&] { measurements_.erase(key); };
+  GossipDatagram ping;
+  ping.set_sequence(probe.sequence);
+  ping.set_is_sample(true);
+  sender_.send_datagram(server, std::move(ping));
+  if (!co_await probe.answered.wait_for(timeout)) co_return std::nullopt;
+  co_return runtime_.get_time() - start_time;
 }
 
 std::vector<ServerId> FailureDetector::list_probe_targets() const {
@@ -148,8 +164,10 @@ void FailureDetector::handle_ack(const GossipDatagram& ack) {
     *forwarded.mutable_target() = peer.server();
     return sender_.send_datagram(ack.requester(), std::move(forwarded), &peer);
   }
+  if (const auto entry = measurements_.find({get_server_id(peer), ack.sequence()}); entry != measurements_.end())
+    return entry->second->notify_all();
   const auto is_match = [&](const auto& entry) { return entry.second.sequence == ack.sequence(); };
-  if (ack.sequence() != 0 && std::ranges::none_of(probes_, is_match)) record_late_ack();
+  if (ack.sequence() != 0 && !ack.is_sample() && std::ranges::none_of(probes_, is_match)) record_late_ack();
   for (auto& [server_id, probe] : probes_) {
     if (probe.sequence != ack.sequence()) continue;
     if (server_id == get_server_id(peer) || server_id == ServerId{ack.target().server_id()}) {

@@ -21,6 +21,8 @@ class FailureDetector {
   void run_period();
   // Probes all servers that are not down. Returns when each has answered or is suspected, or after 600 ms.
   Task<> probe_rack();
+  // See Membership::measure_round_trip(). The result does not affect the liveness of `server`.
+  Task<std::optional<Duration>> measure_round_trip(proto::ServerRef server, Duration timeout);
 
   // The state of `datagram` must be merged into the view first.
   void handle_datagram(const proto::GossipDatagram& datagram);
@@ -59,6 +61,7 @@ class FailureDetector {
   GossipSender& sender_;
   std::vector<ServerId> probe_order_;  // The rest of the current pass over the rack.
   std::map<ServerId, Probe> probes_;
+  std::map<std::pair<ServerId, uint64_t>, Condition*> measurements_;  // By server and sequence.
   std::map<ServerId, Suspicion> suspicions_;
   int timeout_multiplier_ = 1;  // Lifeguard's local health multiplier.
   Throttle rack_probes_{100ms};

@@ -98,6 +98,10 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     co_return absl::NotFoundError(fmt::format("server={} is not known in rack={}", server.name(), server.rack()));
   }
 
+  Task<std::optional<Duration>> measure_round_trip(proto::ServerRef server, Duration timeout) override {
+    return detector_.measure_round_trip(std::move(server), timeout);
+  }
+
   void remove_server(ServerId server_id) override { view_.remove_server(server_id, RemovalState::kRemoved); }
   bool is_fenced(ServerId server_id) const override {
     return view_.get_cluster().get_removed_servers().get_state(server_id) == RemovalState::kFenced;

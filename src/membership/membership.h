@@ -57,6 +57,12 @@ class Membership {
   // address of a silent server. Fails with kNotFound, or with the error of the calls.
   virtual Task<Result<proto::ServerRecord>> locate_server(proto::ServerRef server) = 0;
 
+  // Sends one datagram to `server`, and returns when it is acknowledged, or nullopt after `timeout`. It needs no
+  // connection, and so also reaches a server whose queues are longer than the timeouts of a link.
+  virtual Task<std::optional<Duration>> measure_round_trip(proto::ServerRef /*server*/, Duration /*timeout*/) {
+    co_return std::nullopt;
+  }
+
   // Drops a server from the view of every server. If it still runs, it is listed again while it drains.
   virtual void remove_server(ServerId server_id) = 0;
   // Whether `server remove` has named the server. It may still run, so no quorum may depend on this.

@@ -12,11 +12,13 @@ struct StatusOptions {
   bool requests_confirmation = false;
   // Permits statuses without members, standbys, voters and volumes, which are most of their bytes.
   bool omits_lists = false;
+  // Waits up to 8 s for the manager, for as long as another voter finds it responsive. Not sent to relays.
+  bool waits_for_late_manager = false;
   std::optional<proto::PlannedOutage> planned_outage;
 };
 
 // Returns the manager's status of the pool. If the manager does not answer, returns that of another voter, which asks
-// the members. Returns within 1.5 s; fails with kUnavailable if no voter answers.
+// the members. Returns within 1.5 s, or 1.1 s if that voter is prompt. Fails with kUnavailable if no voter answers.
 Task<Result<proto::PoolStatus>> fetch_pool_status(Runtime& runtime, rpc::Endpoint& endpoint, proto::PoolRef pool,
                                                   const StatusOptions& options);
 

@@ -148,6 +148,7 @@ ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::Get
   *response.mutable_status() = voter->make_status(std::move(scan));
   response.mutable_status()->set_is_confirmed(is_confirmed);
   response.set_is_from_manager(voter->get_manager() != nullptr);
+  response.set_has_responsive_manager(voter->find_responsive_manager().has_value());
   Manager* manager = voter->get_manager();
   if (manager != nullptr && manager->observes_members()) {
     if (request.has_planned_outage())

@@ -21,6 +21,7 @@ constexpr size_t kBatchSize = 32;
 constexpr size_t kRelayWindowSize = 8;
 constexpr size_t kClientWindowSize = 64;
 constexpr size_t kBatchWindowSize = 128;
+constexpr rpc::HedgeOptions kContactOptions = {.delay = 100ms, .timeout = 1s};
 constexpr rpc::HedgeOptions kRelayOptions = {.delay = 300ms, .timeout = 3s};
 constexpr std::string_view kSilentVotersReason =
     "no voter of the pool answers: restart them or, if they are gone for good, run `fedpool server remove` and "
@@ -60,7 +61,7 @@ Task<Statuses> fetch_from_voters(Runtime& runtime, rpc::Endpoint& endpoint, std:
 }
 
 // Returns one voter per rack, so that a silent rack costs one hedge delay.
-std::vector<Address> choose_relays(std::span<const proto::PoolRef> pools) {
+std::vector<Address> list_relay_candidates(std::span<const proto::PoolRef> pools) {
   std::vector<Address> relays;
   std::set<std::string> racks;
   for (const proto::PoolRef& pool : pools) {
@@ -71,6 +72,17 @@ std::vector<Address> choose_relays(std::span<const proto::PoolRef> pools) {
   return relays;
 }
 
+// Returns a responsive server, and a substitute. One silent manager delays the answer of every relay, so hedging the
+// batch itself would make all candidates connect to all its managers.
+Task<std::vector<Address>> find_relays(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<Address> candidates) {
+  const auto contact =
+      co_await rpc::call_any(runtime, endpoint, candidates, proto::GetClusterRecordRequest(), kContactOptions);
+  if (!contact.ok()) co_return std::vector<Address>();
+  std::vector<Address> relays = {contact->server().address()};
+  if (candidates.back() != relays.front()) relays.push_back(candidates.back());
+  co_return relays;
+}
+
 Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, std::span<const proto::PoolRef> pools,
                                    StatusOptions options) {
   RelayPoolStatusRequest request;
@@ -78,8 +90,8 @@ Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, st
   request.set_omits_lists(options.omits_lists);
   if (options.planned_outage) *request.mutable_planned_outage() = *options.planned_outage;
   request.mutable_pools()->Add(pools.begin(), pools.end());
-  const auto response =
-      co_await rpc::call_any(runtime, endpoint, choose_relays(pools), std::move(request), kRelayOptions);
+  std::vector<Address> relays = co_await find_relays(runtime, endpoint, list_relay_candidates(pools));
+  const auto response = co_await rpc::call_any(runtime, endpoint, std::move(relays), std::move(request), kRelayOptions);
   if (response.ok() && response->statuses_size() == std::ssize(pools)) {
     co_return Statuses(response->statuses().begin(), response->statuses().end());
   }

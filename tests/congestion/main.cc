@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <deque>
+#include <map>
 
 #include "simulation/cluster/large_fleet_mode.h"
 #include "simulation/cluster/simulated_cluster.h"
@@ -19,6 +20,7 @@ struct CongestionOptions {
   double utilization = 0.6;
   std::string fault = "burst";
   double slowdown = 2;
+  size_t slow_host_count = 1;
   double min_goodput = 0.85;
 };
 
@@ -61,7 +63,10 @@ class Congestion {
                   .servers_per_rack = options_.servers_per_host,
                   .gateway_count = options_.host_count,
                   .hardware = {.device_bytes = 256 * kMiB,
-                               .profile = {.iops = 2000, .bandwidth_bytes_per_second = 100 * kMiB, .latency = 1ms}}}) {
+                               .profile = {.iops = 2000, .bandwidth_bytes_per_second = 100 * kMiB, .latency = 1ms}},
+                  .configure_server = [this](size_t index, server::ServerOptions& server, ServerHardware&) {
+                    server.host_id = 1 + index % options_.host_count;
+                  }}) {
     for (size_t index = 0; index < cluster_.get_servers().size(); ++index)
       cluster_.get_servers()[index].get_process().set_link(&hosts_[index % hosts_.size()].link);
     for (size_t index = 0; index < hosts_.size(); ++index)
@@ -79,7 +84,7 @@ class Congestion {
       for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.start();
       start_load();
     }
-    if (options_.fault == "slow_host") scale_segment_times(hosts_.front(), options_.slowdown);
+    if (options_.fault == "slow_host") scale_slow_hosts(options_.slowdown);
     if (options_.fault == "slow_fleet") {
       for (Host& host : hosts_) scale_segment_times(host, options_.slowdown);
       run_period();
@@ -89,7 +94,7 @@ class Congestion {
       for (SimulatedServer* server : cluster_.list_rack_servers("rack-0")) server->crash(CrashKind::kPowerLoss);
     }
     for (int index = 0; index < kFaultPeriodCount; ++index) run_period();
-    if (options_.fault == "slow_host") scale_segment_times(hosts_.front(), 1 / options_.slowdown);
+    if (options_.fault == "slow_host") scale_slow_hosts(1 / options_.slowdown);
     RequestCounts counts;
     for (int index = 0; index < kFinalPeriodCount; ++index) {
       const RequestCounts period = run_period();
@@ -97,7 +102,8 @@ class Congestion {
       counts.finished += period.finished;
     }
     const double goodput = static_cast<double>(counts.finished) / static_cast<double>(counts.started);
-    const bool has_unexpected_moves = options_.fault != "rack" && options_.fault != "slow_host" && count_moves() > 0;
+    const bool has_unexpected_moves = options_.fault != "rack" && count_moves() > 0;
+    print_move_causes();
     if (goodput >= options_.min_goodput && failed_count_ == 0 && !has_unexpected_moves) return absl::OkStatus();
     return absl::InternalError(fmt::format("goodput={:.2f} min_goodput={} failed_count={} move_count={}", goodput,
                                            options_.min_goodput, failed_count_, count_moves()));
@@ -160,6 +166,10 @@ class Congestion {
       queue->set_segment_time(from_seconds(factor * to_seconds(queue->get_segment_time())));
   }
 
+  void scale_slow_hosts(double factor) {
+    for (size_t index = 0; index < options_.slow_host_count; ++index) scale_segment_times(hosts_[index], factor);
+  }
+
   static uint64_t count_segments(const Host& host) { return host.link.outgoing.get_segment_count(); }
 
   // Sets the limit of each host by its steady load.
@@ -183,6 +193,18 @@ class Congestion {
     for (const Tenant& tenant : tenants_)
       move_count += cluster_.get_pool_status(tenant.pool_id).counters().started_move_count();
     return move_count;
+  }
+
+  void print_move_causes() {
+    std::map<std::string, size_t> counts;
+    for (const Tenant& tenant : tenants_) {
+      const auto events = cluster_.run_task(cluster_.get_admin().list_pool_events(tenant.pool_name));
+      for (const proto::PoolEvent& event : events.value_or(std::vector<proto::PoolEvent>())) {
+        const size_t offset = event.message().find("because");
+        if (offset != std::string::npos) ++counts[event.kind() + " " + event.message().substr(offset)];
+      }
+    }
+    for (const auto& [cause, count] : counts) fmt::print("{} {}\n", count, cause);
   }
 
   // Prints the figures of the period, and returns the counts of all hosts but the first.
@@ -235,6 +257,9 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0.01, 2.0));
   app.add_option("--fault", options.fault)->check(CLI::IsMember({"none", "burst", "slow_host", "slow_fleet", "rack"}));
   app.add_option("--slowdown", options.slowdown, "Of the slow hosts")->check(CLI::Range(1, 100));
+  app.add_option("--slow-hosts", options.slow_host_count)->check(CLI::Range(1, 4));
+  app.add_option("--hosts", options.host_count)->check(CLI::Range(5, 64));
+  app.add_option("--servers-per-host", options.servers_per_host)->check(CLI::Range(1, 64));
   app.add_option("--min-goodput", options.min_goodput, "The fraction of the offered requests that finish in the end")
       ->check(CLI::Range(0.0, 1.0));
   CLI11_PARSE(app, argc, argv);

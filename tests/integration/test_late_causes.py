@@ -6,6 +6,8 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+import pytest
+
 from harness.cli import JsonObject
 from harness.fleet import Fleet
 from harness.waiting import wait_for_manager, wait_until
@@ -65,11 +67,12 @@ def test_slow_disk(loopback_fleet: Fleet) -> None:
         assert get_names(wait_for_cause(loopback_fleet, "device_queue")) == [server, "host-1", "disk"]
 
 
-def test_slow_link(fleet: Fleet) -> None:
+@pytest.mark.parametrize("is_manager", [False, True])
+def test_slow_link(fleet: Fleet, is_manager: bool) -> None:
     start_cluster(fleet)
     with run_writer(fleet):
-        # A manager behind this link would answer later than the timeout of a status query.
-        server = min(set(fleet.list_server_names()) - {wait_for_manager(fleet.cli, "db")})
+        manager = wait_for_manager(fleet.cli, "db")
+        server = manager if is_manager else min(set(fleet.list_server_names()) - {manager})
         link = fleet.network.get_link_name(fleet.nodes[server].host.address)
         subprocess.run(f"tc qdisc replace dev {link} root tbf rate 600kbit burst 2k latency 2s".split(), check=True)
         assert get_names(wait_for_cause(fleet, "link")) == [server, "host-1", "disk"]

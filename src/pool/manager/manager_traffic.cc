@@ -49,6 +49,7 @@ void record_late_servers(ManagerContext& context, const proto::ReportTrafficRequ
     const auto member = observations.members.find(ServerId{number});
     if (member == observations.members.end()) continue;
     late_ids.insert(member->first);
+    member->second.peer.host_server_count = context.server.monitor.find_state(member->first)->host_server_count;
     if (member->second.is_silent()) silent_ids.insert(member->first);
   }
   const TimePoint now = context.get_time();

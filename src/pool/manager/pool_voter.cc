@@ -115,6 +115,13 @@ void PoolVoter::discard_if_orphaned(const Status& lookup_status) {
   group_.discard_replica(absl::IsNotFound(lookup_status));
 }
 
+std::optional<proto::ServerRef> PoolVoter::find_responsive_manager() const {
+  std::optional<proto::ServerRef> leader = group_.get_leader();
+  if (!leader || group_.is_leader()) return std::nullopt;
+  const health::PeerState* state = server_.monitor.find_state(get_server_id(*leader));
+  return state != nullptr && state->is_responsive ? leader : std::nullopt;
+}
+
 proto::PoolLayout PoolVoter::make_layout(const proto::LayoutSelection& selection) const {
   proto::PoolLayout layout = state_.make_layout(selection);
   for (proto::ServerRef& voter : group_.get_voters()) *layout.add_voters() = std::move(voter);
@@ -132,6 +139,10 @@ proto::PoolStatus PoolVoter::make_status(ShardScan scan) const {
   if (manager_) {
     status.set_manager(server_.get_local_server().name());
     manager_->add_health(status, scan);
+  } else if (const std::optional<proto::ServerRef> leader = find_responsive_manager()) {
+    add_reason(
+        status, proto::POOL_STATE_DEGRADED,
+        fmt::format("the manager {} has not answered in time; if this lasts, check its host and link", leader->name()));
   } else {
     add_reason(status, proto::POOL_STATE_DEGRADED,
                "no manager answers, so nothing is repaired; if this lasts, " + describe_election_remedy(group_));

@@ -31,6 +31,8 @@ class PoolVoter final : public consensus::StateMachine {
   [[nodiscard]] const ReplicatedState& get_state() const { return state_; }
   // nullptr unless this server leads.
   [[nodiscard]] Manager* get_manager() const { return manager_.get(); }
+  // Returns the manager that this voter follows, if that answers its heartbeats.
+  [[nodiscard]] std::optional<proto::ServerRef> find_responsive_manager() const;
   [[nodiscard]] proto::PoolLayout make_layout(const proto::LayoutSelection& selection = get_full_selection()) const;
   // The state of a rebuilt group may lack commits, and end with a command that the lost majority had discarded.
   [[nodiscard]] bool needs_recovery() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <set>
 
@@ -18,7 +19,8 @@ class LateServerTracker {
   // `silent_ids` holds the servers that the manager cannot reach either.
   void add_report(uint64_t gateway_id, const std::set<ServerId>& late_ids, const std::set<ServerId>& silent_ids,
                   TimePoint now);
-  [[nodiscard]] bool is_late(ServerId server_id, TimePoint now) const;
+  // Whether most gateways have reported the server for `min_late_time`, which is at least kMinLateTime.
+  [[nodiscard]] bool is_late(ServerId server_id, TimePoint now, Duration min_late_time = kMinLateTime) const;
   // Returns the servers that were late recently. They should get no new member, although their reports have ended.
   [[nodiscard]] std::set<ServerId> list_excluded_servers(TimePoint now) const;
 
@@ -28,8 +30,18 @@ class LateServerTracker {
     std::map<ServerId, Duration> late_times;
   };
 
+  struct Lateness {
+    TimePoint report_time;
+    Duration duration;  // That most gateways have reached.
+  };
+
   std::map<uint64_t, Gateway> gateways_;
-  std::map<ServerId, TimePoint> last_late_times_;
+  std::map<ServerId, Lateness> late_servers_;
 };
+
+// Returns how long a server must be late before it is evacuated. A slow disk is reported by its server, so the cause is
+// the link or the processors of its host. All servers of that host are then evacuated through them, which costs as many
+// times more and adds to the load.
+[[nodiscard]] Duration get_evacuation_delay(uint32_t host_server_count);
 
 }  // namespace fedpool::pool

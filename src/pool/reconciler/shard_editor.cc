@@ -123,7 +123,11 @@ proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) 
     return proto::MOVE_CAUSE_METADATA;
   }
   if (member.is_slow) return proto::MOVE_CAUSE_SLOW;
-  const bool is_late = get_observations().late_servers.is_late(get_server_id(record.server()), get_observations().now);
+  const Observations& observations = get_observations();
+  const Duration delay = observations.blocking_grants.contains(get_grant_id(record))
+                             ? LateServerTracker::kMinLateTime
+                             : get_evacuation_delay(member.peer.host_server_count);
+  const bool is_late = observations.late_servers.is_late(get_server_id(record.server()), observations.now, delay);
   return is_late ? proto::MOVE_CAUSE_LATE : proto::MOVE_CAUSE_NONE;
 }
 

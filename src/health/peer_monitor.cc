@@ -33,6 +33,7 @@ constexpr int kExplainedRoundTripCount = 5;
 constexpr Duration kMaxExplainedSilence = 1min;
 // Bounds the round trip of a datagram. A later one was probably held by a paused process.
 constexpr Duration kDatagramTimeout = 30s;
+constexpr Duration kMinDatagramInterval = 2s;
 constexpr Duration kHostCountInterval = 10s;
 constexpr Duration kMinLateRoundTrip = 100ms;
 constexpr size_t kMaxReportedSilenceCount = 8;
@@ -81,6 +82,7 @@ struct Peer {
   Duration round_trip{};       // Of the latest answered heartbeat to the peer.
   // A late datagram explains the silence until then. Heartbeats cannot, once the queue outlasts their link's timeouts.
   TimePoint explanation_end_time = TimePoint::min();
+  TimePoint next_datagram_time = TimePoint::min();
   TaskScope locator;
   TaskScope calls;
 
@@ -253,15 +255,18 @@ class HeartbeatMonitor final : public PeerMonitor {
     if (!peer.is_call_pending && (is_recent || tick_count_ % kSlowHeartbeatTickCount == 0)) {
       start_heartbeat(peer, peer.state.server.address());
     }
-    if (is_recent && peer.missed_tick_count % kSlowHeartbeatTickCount == 2) peer.calls.spawn(measure_delay(peer));
+    if (is_recent && peer.missed_tick_count > 1 && runtime_.get_time() >= peer.next_datagram_time)
+      peer.calls.spawn(measure_delay(peer));
     if (peer.is_silent && !peer.state.is_fenced && peer.locator.is_empty()) peer.locator.spawn(locate_peer(peer));
   }
 
   // A prompt acknowledgment explains nothing: the peer then refuses or loses connections, and counts as failed.
   Task<> measure_delay(Peer& peer) {
+    peer.next_datagram_time = runtime_.get_time() + 3 * peer.missed_tick_count * kTickInterval;
     const std::optional<Duration> delay = co_await membership_.measure_round_trip(peer.state.server, kDatagramTimeout);
     if (!delay || !peer.is_answer_due) co_return;
     peer.explanation_end_time = runtime_.get_time() + compute_explained_silence(*delay);
+    peer.next_datagram_time = runtime_.get_time() + std::max(2 * *delay, kMinDatagramInterval);
   }
 
   void notify_subscribers(Peer& peer) {

@@ -79,6 +79,7 @@ struct Peer {
   bool is_call_pending = false;
   bool is_reachable = false;   // The latest heartbeat to the peer has succeeded.
   bool is_answer_due = false;  // A heartbeat has failed or is pending.
+  bool has_failed_at_once = false;  // The latest heartbeat to the peer.
   Duration round_trip{};       // Of the latest answered heartbeat to the peer.
   // A late datagram explains the silence until then. Heartbeats cannot, once the queue outlasts their link's timeouts.
   TimePoint explanation_end_time = TimePoint::min();
@@ -265,8 +266,12 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.next_datagram_time = runtime_.get_time() + 3 * peer.missed_tick_count * kTickInterval;
     const std::optional<Duration> delay = co_await membership_.measure_round_trip(peer.state.server, kDatagramTimeout);
     if (!delay || !peer.is_answer_due) co_return;
-    peer.explanation_end_time = runtime_.get_time() + compute_explained_silence(*delay);
-    peer.next_datagram_time = runtime_.get_time() + std::max(2 * *delay, kMinDatagramInterval);
+    const TimePoint now = runtime_.get_time();
+    peer.explanation_end_time = now + compute_explained_silence(*delay);
+    peer.next_datagram_time = now + std::max(2 * *delay, kMinDatagramInterval);
+    if (peer.explanation_end_time == now) co_return;
+    const Duration explained_time = from_seconds(kOverloadDiscount * to_seconds(now - peer.state.silent_since));
+    peer.state.unobserved_time = std::max(peer.state.unobserved_time, explained_time);
   }
 
   void notify_subscribers(Peer& peer) {
@@ -338,6 +343,10 @@ class HeartbeatMonitor final : public PeerMonitor {
     peer.is_call_pending = false;
     peer.is_reachable = is_answered;
     if (!is_answered) peer.state.was_only_late = false;
+    // One call may have joined a connection that was about to time out.
+    const bool has_failed_at_once = !is_answered && runtime_.get_time() < start_time + kTickInterval;
+    update_field(peer, peer.state.is_refusing,
+                 std::exchange(peer.has_failed_at_once, has_failed_at_once) && has_failed_at_once);
     if (!response.ok()) co_return;
     peer.round_trip = runtime_.get_time() - start_time;
     endpoint_.get_round_trip().add_sample(address, peer.round_trip);

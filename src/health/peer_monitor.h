@@ -24,6 +24,7 @@ struct PeerState {
   bool is_late = false;
   // In the latest silence, no heartbeat has failed and the disk has not stalled, so the peer has missed no message.
   bool was_only_late = false;
+  bool is_refusing = false;  // Its host refuses connections at once, so no queue explains the silence.
   bool is_replaced = false;   // Another identity with the same name answers at its address or in its rack.
   bool is_disk_lost = false;  // That identity satisfies has_replaced_disk(). Implies is_replaced.
   bool is_removed = false;    // See Membership::is_removed().

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kMovePollInterval = 1s;
 constexpr uint64_t kMovePollsPerUsagePoll = 5;
 constexpr Duration kLargeRosterInterval = 60s;
+// Several times the processor time of a delivery and its confirmation.
+constexpr Duration kCatalogDelayPerMember = 500us;
 constexpr Duration kReportWaitTime = 300ms;
 constexpr Duration kReportDeliveryTime = 2s;
 
@@ -59,7 +61,14 @@ void Manager::handle_command(const proto::PoolCommand& command) {
   // The placed shards carry the traffic of the others.
   if (observations.shard_index.get_unplaced_shards().size() != unplaced_count) context_.notify_pool_change();
   update_roster();
-  if (context_.state.get_snapshot().catalog_revision() == context_.state.get_snapshot().revision()) notify_sessions();
+  if (context_.state.get_snapshot().catalog_revision() == context_.state.get_snapshot().revision()) {
+    // Changes that wait for the log share one call to each member.
+    if (queued_change_count_ <= 1) {
+      publish_catalog();
+    } else if (!catalog_timer_.is_pending()) {
+      catalog_timer_.start_after(kCatalogDelayPerMember * std::ssize(sessions_));
+    }
+  }
   context_.changed.notify_all();
 }
 
@@ -123,6 +132,12 @@ void Manager::maybe_publish_roster() {
   if (!publishes_every_change && context_.state.get_phase() == proto::PoolHeader::CREATING) return;
   const Duration min_interval = publishes_every_change ? 0s : kLargeRosterInterval;
   if (context_.roster_publisher.maybe_publish(context_.roster, context_.get_time(), min_interval)) notify_sessions();
+}
+
+void Manager::publish_catalog() {
+  catalog_timer_.cancel();
+  context_.published_catalog_revision = context_.state.get_snapshot().catalog_revision();
+  notify_sessions();
 }
 
 void Manager::notify_sessions() {

@@ -119,6 +119,7 @@ class Manager {
   void update_settings();
   void update_roster();
   void maybe_publish_roster();
+  void publish_catalog();
   void notify_sessions();
   // Returns the server that has reported the grant.
   std::optional<ServerId> notify_grant_change(GrantId grant_id);
@@ -161,6 +162,8 @@ class Manager {
   bool has_silent_majority_ = false;
   bool has_unpolled_writes_ = false;
   int confirmed_shard_count_ = 1;  // See confirm_shard_count().
+  size_t queued_change_count_ = 0;  // The calls of commit_change() that hold or wait for the log.
+  Timer catalog_timer_{context_.server.runtime, [this] { publish_catalog(); }};
   Throttle fleet_check_throttle_{kFleetCheckInterval};
   TargetProgress target_progress_;
   std::string settings_;  // Encodes the parts of the header that concern every shard.

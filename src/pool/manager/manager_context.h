@@ -22,6 +22,8 @@ struct ManagerContext {
   RosterPublisher roster_publisher;
   // Concurrent confirmations share their calls to each member.
   SharedRegistry<ServerId, std::optional<BatchedCall<bool>>> confirmation_calls;
+  // A member that has this revision gets a later catalog only together with another change.
+  uint64_t published_catalog_revision = state.get_snapshot().catalog_revision();
   CallPacer call_pacer{server.runtime};
   ShardQueue shard_queue;
   bool is_merging_layouts = false;  // See merge_member_layouts().

@@ -8,6 +8,7 @@
 #include "pool/manager/metadata_admission.h"
 #include "pool/reconciler/shard_availability.h"
 #include "pool/recovery/pool_rebuild.h"
+#include "runtime/scoped_increment.h"
 
 namespace fedpool::pool {
 namespace {
@@ -84,7 +85,9 @@ Task<Status> Manager::commit_change(PoolLog::CommandFactory make_command) {
   };
   const TimePoint deadline = context_.get_time() + kEvictionTimeout;
   while (true) {
+    std::optional<ScopedIncrement> queued_change(std::in_place, queued_change_count_);
     Status status = co_await context_.log.commit_command(make_checked_command);
+    queued_change.reset();
     if (std::exchange(awaits_shard_count, false)) {
       const int shard_count = state.get_shards().size();
       FEDPOOL_CO_RETURN_IF_ERROR(co_await confirm_shard_count(context_));

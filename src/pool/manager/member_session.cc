@@ -264,11 +264,17 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   const auto is_held = [&](GrantId grant_id) { return view_.grants.contains(grant_id); };
   if (std::erase_if(delivery.missing_grant_ids, is_held) > 0) delivery.config_revision = 0;
 
-  if (delivery.reported_catalog_revision < state.get_snapshot().catalog_revision()) {
-    add_catalog(request, delivery.reported_catalog_revision);
-  }
   add_roster(request, delivery);
-  if (delivery.config_revision == state.get_snapshot().revision()) return request;
+  add_configs(request, delivery);
+  const uint64_t due_revision = request.has_changes() || is_report_due_ ? state.get_snapshot().catalog_revision()
+                                                                        : context_.published_catalog_revision;
+  if (delivery.reported_catalog_revision < due_revision) add_catalog(request, delivery.reported_catalog_revision);
+  return request;
+}
+
+void MemberSession::add_configs(proto::UpdateMemberRequest& request, Delivery& delivery) const {
+  const ReplicatedState& state = context_.state;
+  if (delivery.config_revision == state.get_snapshot().revision()) return;
   for (const auto& [shard_index, is_replica] : get_shards()) {
     const proto::ShardRecord& shard = state.get_shards()[shard_index];
     if (shard.config_revision() > delivery.config_revision && has_active_grant(shard, view_.peer.server)) {
@@ -276,7 +282,6 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
     }
   }
   delivery.config_revision = state.get_snapshot().revision();
-  return request;
 }
 
 void MemberSession::add_catalog(proto::UpdateMemberRequest& request, uint64_t base_revision) const {

@@ -58,6 +58,7 @@ class MemberSession {
   void count_outage(Duration silence);
   Task<> run_calls();
   [[nodiscard]] proto::UpdateMemberRequest make_update(Delivery& delivery) const;
+  void add_configs(proto::UpdateMemberRequest& request, Delivery& delivery) const;
   void add_catalog(proto::UpdateMemberRequest& request, uint64_t base_revision) const;
   void add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const;
   Task<bool> send_update(const proto::UpdateMemberRequest& request, Delivery delivery);

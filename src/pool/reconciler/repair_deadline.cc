@@ -44,6 +44,7 @@ TimePoint compute_repair_deadline(const Silence& silence, const SilentRole& role
   // After a stall or an overload, the answer may be queued just like the report.
   if (is_blocking || role.is_deciding_voter)
     delay = silence.is_partly_unobserved ? std::min(delay, kMinGracePeriod) : 0s;
+  if (!role.is_reported && !role.is_deciding_voter) delay = std::max(delay, silence.queueing_allowance);
   if (silence.is_announced && !role.is_standby) delay = std::max(delay, kRestartGracePeriod / (is_blocking ? 2 : 1));
   const bool is_needed = is_blocking || role.blocks_repair || role.is_standby;
   return std::max({silence.start_time + delay, role.is_reported ? TimePoint::min() : silence.startup_end_time,
@@ -69,6 +70,8 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
     }
   }
   const Duration bidding_delay = compute_bidding_delay(state, observations);
+  // The rarer heartbeats of a large fleet miss the growth of a queue, and some host of it is always overloaded.
+  const Duration queueing_allowance = observations.fleet_size.scale_period(kMinGracePeriod) - kMinGracePeriod;
   std::map<ServerId, Silence> silences;
   for (const auto& [server_id, bytes] : stored_bytes) {
     const MemberView& member = observations.members.at(server_id);
@@ -82,6 +85,7 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
         .stored_bytes = bytes,
         .outage_count = member.outage_count,
         .reboot_time = std::chrono::seconds(member.peer.server.reboot_time_s()),
+        .queueing_allowance = member.peer.is_refusing || queueing_allowance == 0s ? 0s : queueing_allowance + bidding_delay,
         .bidding_delay = bidding_delay,
         .maintenance_check_time =
             member.is_in_maintenance ? observations.now + kMaintenanceCheckInterval : TimePoint::min()};

@@ -20,6 +20,7 @@ struct Silence {
   uint64_t stored_bytes = 0;  // In its replicas of this pool.
   uint32_t outage_count = 0;  // See MemberView.
   Duration reboot_time{};     // See proto::ServerRef.
+  Duration queueing_allowance{};  // For which the server may be behind a queue that no late answer has shown yet.
   Duration bidding_delay{};   // Orders the pools that one failure affects.
   // While it is in maintenance, when to check that again: a window can be cancelled at any time.
   TimePoint maintenance_check_time = TimePoint::min();

@@ -53,6 +53,9 @@ class FleetOptions:
     hot_pool_factor: float
     wide_volumes_per_host: int
     seed: int
+    # If not 0, this many volumes attach at once, instead of the load.
+    attached_volume_count: int = 0
+    gateways_per_host: int = 4
 
 
 @dataclass(frozen=True)
@@ -138,8 +141,25 @@ def plan_pools(options: FleetOptions) -> list[Pool]:
     ]
 
 
+def plan_attached_volumes(options: FleetOptions) -> list[Volume]:
+    """The volumes have about the same size, fill the pools, and go to the hosts in turn."""
+    pools = plan_pools(options)
+    volumes_per_byte = options.attached_volume_count / sum(pool.capacity_bytes for pool in pools)
+    volumes: list[Volume] = []
+    end_bytes = 0
+    for pool in pools:
+        end_bytes += pool.capacity_bytes
+        count = round(end_bytes * volumes_per_byte) - len(volumes)
+        for index in range(count):
+            size_bytes = pool.capacity_bytes // count // MIB * MIB
+            volumes.append(Volume(pool, f"disk-{index}", len(volumes) % options.host_count, size_bytes, 0, 0))
+    return volumes
+
+
 def plan_volumes(options: FleetOptions) -> list[Volume]:
     """The volumes of a pool fill it. Those of hot and wide pools go to the hosts in turn."""
+    if options.attached_volume_count:
+        return plan_attached_volumes(options)
     volumes = []
     shared_volume_count = 0
     for pool in plan_pools(options):

@@ -67,7 +67,7 @@ class FleetReport:
         self._volumes = {name: volume for host in self._hosts for name, volume in host["volumes"].items()}
         self._phases = {name: phase["start_time"] for name, phase in self._operator["phases"].items()}
         schedule = self._operator["schedule"]
-        self._load_time = self._phases.get("load", 0)
+        self._load_time = self._phases.get("load", self._phases.get("attach", 0))
         self._failure_time = self._load_time + schedule["baseline_s"]
         self._return_time = self._failure_time + schedule["failure_s"]
         self._end_time = self._return_time + schedule["return_s"]
@@ -82,6 +82,9 @@ class FleetReport:
             self._print_windows()
             self._print_stages()
             self._print_attainment()
+            self._print_repair()
+        if "attach" in self._phases:
+            self._print_attachments()
             self._print_repair()
         self._print_errors()
 
@@ -301,6 +304,19 @@ class FleetReport:
             f"Wrong blocks under load: {sum(load['violation_count'] for load in loads)}. "
             f"Volumes read back: {sum(result['is_readable'] for result in read_backs)}, "
             f"with {sum(result['violation_count'] for result in read_backs)} wrong blocks."
+        )
+
+    def _print_attachments(self) -> None:
+        results = [volume["attachment"] for volume in self._volumes.values() if "attachment" in volume]
+        rows = []
+        for label, key in (("connected", "connection_time"), ("first write", "first_write_time"), ("done", "end_time")):
+            times = [result[key] - self._phases["attach"] for result in results if key in result]
+            rows.append([label, len(times), *get_quantiles(times)])
+        print_table("Seconds of the mass attachment", ["Step", "Volumes", "Half", "90%", "Last"], rows)
+        print(
+            f"\nVerified volumes: {sum('end_time' in result for result in results)} of "
+            f"{self._operator['options']['attached_volume_count']}, "
+            f"with {sum(result.get('violation_count', 0) for result in results)} wrong blocks."
         )
 
     def _print_repair(self) -> None:

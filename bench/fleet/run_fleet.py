@@ -33,7 +33,8 @@ JOIN_ADDRESS_COUNT = 4
 # Relative to --base-port, on which the runners synchronize.
 ECHO_PORT_OFFSET = 1
 HTTP_PORT_OFFSET = 2
-SERVER_PORT_OFFSET = 20
+# The HTTP ports of a host's gateways follow, and then its servers.
+GATEWAY_PORT_OFFSET = 16
 # Gossip samples of the racks lag behind the server list, and token buckets refill after the prefill.
 SETTLE_DELAY_S = 10
 PHASES = [
@@ -50,6 +51,7 @@ PHASES = [
     "cold_start",
     "inspect_final",
 ]
+ATTACHMENT_PHASES = [*PHASES[: PHASES.index("prefill")], "inspect_before", "attach", "inspect_after"]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -69,6 +71,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--hot-pool-iops", type=int, default=1250, help="the pools nearest to it run at 100%%")
     parser.add_argument("--hot-pool-factor", type=float, default=1, help="1 is 240 hot pools per 18,000 servers")
     parser.add_argument("--wide-volumes-per-host", type=int, default=6, help="of the largest pool")
+    parser.add_argument("--gateways-per-host", type=int, default=4, help="one process each")
+    parser.add_argument("--attached-volume-count", type=int, default=0, help="attach these at once, instead of the load")
     parser.add_argument("--baseline-s", type=int, default=60, help="load before the failure")
     parser.add_argument("--failure-s", type=int, default=150, help="load while the rack is paused")
     parser.add_argument("--return-s", type=int, default=30, help="load after the rack's return")
@@ -98,8 +102,8 @@ class FleetRun:
             "phases": {},
             "samples": self._sampler.samples,
         }
-        server_port = arguments.base_port + SERVER_PORT_OFFSET
-        join = ",".join(f"{host}:{server_port}" for host in arguments.hosts[1 : 1 + JOIN_ADDRESS_COUNT])
+        self._server_port = arguments.base_port + GATEWAY_PORT_OFFSET + arguments.gateways_per_host
+        join = ",".join(f"{host}:{self._server_port}" for host in arguments.hosts[1 : 1 + JOIN_ADDRESS_COUNT])
         self._cli = Cli(arguments.binary, join, arguments.secret_file)
         self._cli.set_write_cost(None)
         self._cli.environment["FEDPOOL_ENCRYPT_LOCAL_LINKS"] = "true"
@@ -134,7 +138,7 @@ class FleetRun:
             self._options,
             arguments.host_index - 1,
             self._address,
-            arguments.base_port + SERVER_PORT_OFFSET,
+            self._server_port,
             arguments.directory,
             self._sampler,
             self._record,
@@ -154,6 +158,7 @@ class FleetRun:
                         lambda: host.record_pools("before"), lambda: time.sleep(SETTLE_DELAY_S)
                     ),
                     "load": lambda: self._run_load(host),
+                    "attach": host.attach_volumes,
                     "inspect_after": lambda: host.record_pools("after"),
                     "kill": host.kill_processes,
                     "cold_start": run_in_order(host.start_servers, host.start_gateways, host.read_back_volumes),
@@ -192,7 +197,7 @@ class FleetRun:
 
     def _run_phases(self, steps: dict[str, Callable[[], object]]) -> None:
         """All hosts start each phase together. A run is costly, so it continues after an error in a phase."""
-        for name in PHASES:
+        for name in ATTACHMENT_PHASES if self._options.attached_volume_count else PHASES:
             self._hosts.wait_for_all()
             phase: JsonObject = {"start_time": time.time()}
             print(f"{time.strftime('%T', time.gmtime())} {name}", flush=True)

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import fleet_plan
+import nbd
 from fleet_plan import FleetOptions, Pool, Server, Volume
 from host_sampler import HostSampler
 from operator_host import get_http
@@ -24,12 +25,15 @@ from harness.cli import Cli, JsonObject
 from harness.load import LoadProcess, Workload, make_nbd_uri
 from harness.waiting import wait_for_listener, wait_until
 
-GATEWAY_COUNT = 4
 ATTEMPT_COUNT = 3
 # A few slow hosts must not keep all others waiting.
 PHASE_TIMEOUT_S = 75
 
 INSPECTION_TIMEOUT_S = 10
+VOLUMES_PER_CREATOR = 100
+BLOCK_BYTES = 4096
+STRIPE_BYTES = 64 << 10
+VERIFIED_STRIPE_COUNT = 16
 
 Item = TypeVar("Item")
 
@@ -79,12 +83,12 @@ class StorageHost:
             wait_until(lambda: b" serves " in path.read_bytes()[size:], f"the start of {name}", PHASE_TIMEOUT_S)  # noqa: B023
 
     def start_gateways(self) -> None:
-        for index in range(GATEWAY_COUNT):
+        for index in range(self._options.gateways_per_host):
             name = f"gateway-{index}"
             flags = [f"--name={self._servers[0].name}-{name}", f"--nbd-socket={self._directory / name}.sock"]
             flags.append(f"--http-listen={self._get_http_address(index)}")
             self._start_process(name, "gateway", *flags, f"--state-dir={self._directory / name}")
-        for index in range(GATEWAY_COUNT):
+        for index in range(self._options.gateways_per_host):
             wait_for_listener(self._directory / f"gateway-{index}.sock")
 
     def create_pools(self) -> None:
@@ -95,10 +99,39 @@ class StorageHost:
             self._pool_records[pool.name] = {"is_created": is_created, "creation_s": time.time() - start_time}
 
     def create_volumes(self) -> None:
-        for volume in self._volumes:
+        def create_volume(volume: Volume) -> None:
             arguments = ["volume", "create", get_export_name(volume), f"--size={volume.size_bytes}B"]
-            if self._try_step(lambda: self._cli.run(*arguments)):  # noqa: B023
+            if self._try_step(lambda: self._cli.run(*arguments)):
                 self._volume_records[get_export_name(volume)] = {}
+
+        with ThreadPoolExecutor(math.ceil(len(self._volumes) / VOLUMES_PER_CREATOR) or 1) as executor:
+            list(executor.map(create_volume, self._volumes))
+
+    def attach_volumes(self) -> None:
+        """Attach every volume at once, and verify a block in each of its first stripes. Nothing is repeated."""
+        handles = []
+
+        def attach_volume(index: int) -> None:
+            name = get_export_name(self._volumes[index])
+            if name not in self._volume_records:
+                return
+            handles.append(handle := nbd.NBD())
+            blocks = {stripe * STRIPE_BYTES: os.urandom(BLOCK_BYTES) for stripe in range(VERIFIED_STRIPE_COUNT)}
+            result = self._volume_records[name]["attachment"] = {}
+            try:
+                handle.connect_uri(self._get_uri(index))
+                result["connection_time"] = time.time()
+                for offset, block in blocks.items():
+                    handle.pwrite(block, offset)
+                    result.setdefault("first_write_time", time.time())
+                result["violation_count"] = sum(
+                    handle.pread(BLOCK_BYTES, offset) != block for offset, block in blocks.items()
+                )
+                result["end_time"] = time.time()
+            except nbd.Error as error:
+                self._errors.append({"time": time.time(), "message": str(error)})
+
+        run_concurrently(attach_volume, range(len(self._volumes)))
 
     def prefill_volumes(self, duration_s: float) -> None:
         """A load that has not written its working set by the deadline is ended, and its volume stays idle."""
@@ -107,7 +140,7 @@ class StorageHost:
         def prefill_volume(index: int) -> None:
             volume = self._volumes[index]
             workload = Workload(
-                uri=make_nbd_uri(self._directory / f"gateway-{index % GATEWAY_COUNT}.sock", get_export_name(volume)),
+                uri=self._get_uri(index),
                 seed=zlib.crc32(get_export_name(volume).encode()),
                 working_set_mib=volume.working_set_mib,
                 duration_s=duration_s,
@@ -158,7 +191,7 @@ class StorageHost:
     def record_stages(self) -> None:
         """Append the gateways' request_count and seconds by stage so far, for each operation and latency bucket."""
         totals: defaultdict[str, Counter[str]] = defaultdict(Counter)
-        for index in range(GATEWAY_COUNT):
+        for index in range(self._options.gateways_per_host):
             for pool in json.loads(get_http(self._cli, self._get_http_address(index), "/api/v1/gateway/stages")):
                 for operation in ("read", "write"):
                     for bucket in pool[operation]["buckets"]:
@@ -205,6 +238,10 @@ class StorageHost:
     def close_loads(self) -> None:
         for load in self._loads.values():
             load.close()
+
+    def _get_uri(self, volume_index: int) -> str:
+        socket_path = self._directory / f"gateway-{volume_index % self._options.gateways_per_host}.sock"
+        return make_nbd_uri(socket_path, get_export_name(self._volumes[volume_index]))
 
     def _get_http_address(self, gateway_index: int) -> str:
         return f"{self._address}:{self._base_port - 1 - gateway_index}"

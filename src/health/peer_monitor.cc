@@ -217,7 +217,6 @@ class HeartbeatMonitor final : public PeerMonitor {
       }
       update_liveness(peer);
     }
-    if (host_count_throttle_.try_acquire(runtime_.get_time())) count_host_servers();
     local_.is_disk_stalled = get_local_heartbeat().is_disk_stalled();
     update_liveness(local_);
     if (!peers_.empty() || !local_.watches.empty()) schedule_tick();
@@ -287,6 +286,7 @@ class HeartbeatMonitor final : public PeerMonitor {
   }
 
   Task<Result<proto::HeartbeatRequest::Response>> handle_heartbeat(proto::HeartbeatRequest request) {
+    if (host_count_throttle_.try_acquire(runtime_.get_time())) count_host_servers();
     proto::HeartbeatRequest::Response response;
     *response.mutable_state() = get_local_heartbeat();
     if (request.recipient_id() != local_.state.server.server_id()) {

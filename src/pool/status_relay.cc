@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/test_hooks.h"
 #include "membership/server_record.h"
 #include "pool/pool_client.h"
 #include "rpc/hedged_call.h"
@@ -197,6 +198,7 @@ rpc::Registration serve_status_relay(Runtime& runtime, rpc::Endpoint& endpoint) 
           co_return absl::InvalidArgumentError(
               fmt::format("pool_count={} exceeds {}", request.pools_size(), kBatchSize));
         }
+        FEDPOOL_COVER("pool.status_batch_relayed");
         StatusOptions options{.requests_confirmation = request.requests_confirmation()};
         if (request.has_planned_outage()) options.planned_outage = request.planned_outage();
         const Statuses statuses = co_await fetch_from_voters(

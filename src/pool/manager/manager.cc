@@ -50,12 +50,6 @@ void Manager::handle_command(const proto::PoolCommand& command) {
   observations.shards.resize(shards.size());
   for (const proto::ShardRecord& shard : shards | std::views::drop(previous_count)) index_shard(shard);
   for (const proto::ShardRecord& shard : command.shards()) index_shard(shard);
-  if (!command.volumes().empty() || !command.deleted_volume_ids().empty()) {
-    for (const proto::ShardRecord& shard : shards) {
-      if (choose_allowance(context_.state, observations, shard) != shard.snapshot_bytes())
-        context_.notify_shard_change(shard.shard_index());
-    }
-  }
   if (command.has_plan()) settings_.clear();
   update_settings();
   // The placed shards carry the traffic of the others.
@@ -138,6 +132,10 @@ void Manager::publish_catalog() {
   catalog_timer_.cancel();
   context_.published_catalog_revision = context_.state.get_snapshot().catalog_revision();
   notify_sessions();
+  for (const proto::ShardRecord& shard : context_.state.get_shards()) {
+    if (choose_allowance(context_.state, context_.observations, shard) != shard.snapshot_bytes())
+      context_.notify_shard_change(shard.shard_index());
+  }
 }
 
 void Manager::notify_sessions() {

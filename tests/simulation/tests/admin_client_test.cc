@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/test_hooks.h"
 #include "runtime/parallel.h"
 #include "simulation/cluster/simulated_cluster.h"
+#include "simulation/runtime/shared_resources.h"
 #include "simulation/runtime/status_matchers.h"
 
 namespace fedpool::admin {
@@ -36,10 +38,13 @@ TEST(AdminClient, RelayedListingIsCompleteWithinTwoSimulatedSecondsOfARackFailur
   cluster.advance_time(5s);
   cluster.isolate_rack("rack-0");
 
+  const uint64_t& relayed_count = test_hooks::get_coverage_counts().at("pool.status_batch_relayed");
+  const uint64_t initial_count = relayed_count;
   const TimePoint start_time = cluster.get_admin_process().get_time();
   const auto pools = cluster.run_task(cluster.get_admin().list_pools());
   ASSERT_OK(pools.status());
   EXPECT_LE(to_seconds(cluster.get_admin_process().get_time() - start_time), 2);
+  EXPECT_LE(relayed_count - initial_count, 2 * divide_rounding_up(kPoolCount, 32));
   ASSERT_EQ(pools->size(), kPoolCount);
   for (size_t index = 0; index < kPoolCount; ++index) {
     EXPECT_EQ((*pools)[index].name(), fmt::format("pool-{:03}", index));
@@ -53,6 +58,41 @@ TEST(AdminClient, RelayedListingIsCompleteWithinTwoSimulatedSecondsOfARackFailur
     EXPECT_GT(summary.granted_bytes(), 0);
     EXPECT_EQ(summary.members_size(), 0);
   }
+}
+
+TEST(AdminClient, PoolStatusComesFromAManagerBehindAQueue) {
+  simulation::SharedLink link{125e6};
+  SimulatedCluster cluster({.rack_count = 6});
+  const PoolId pool_id = cluster.create_pool();
+  cluster.advance_time(10s);
+  simulation::SimulatedServer& manager = *cluster.find_manager(pool_id);
+  manager.get_process().set_link(&link);
+  TaskScope tasks;
+  tasks.spawn([&]() -> Task<> {
+    for (;; co_await sleep_for(cluster.get_simulation(), 10ms)) {
+      const TimePoint now = cluster.get_simulation().get_time();
+      const Duration gap = std::max<Duration>(0s, 600ms - link.outgoing.get_backlog(now));
+      link.outgoing.transmit_bytes(static_cast<size_t>(to_seconds(gap) * link.outgoing.get_bytes_per_second()), now);
+    }
+  });
+  cluster.advance_time(5s);
+  ASSERT_EQ(cluster.find_manager(pool_id), &manager);
+  cluster.get_network().reset_connections(cluster.get_admin_process());
+  EXPECT_EQ(cluster.run_task(cluster.get_admin().get_pool("db"))->manager(), manager.get_name());
+}
+
+TEST(AdminClient, ClusterStatusReportsSilentDirectoryVotersWithinTwoSimulatedSeconds) {
+  SimulatedCluster cluster({.rack_count = 6, .servers_per_rack = 4});
+  cluster.advance_time(10s);
+  const consensus::GroupId group_id = cluster.get_directory_group_id();
+  for (const proto::ServerRef& voter : cluster.find_leader(group_id)->find_group(group_id)->get_voters())
+    cluster.get_server(voter.name()).pause();
+  AdminClient admin(cluster.get_admin_process(), cluster.get_admin_endpoint(),
+                    {std::ranges::find_if(cluster.get_servers(), &simulation::SimulatedServer::is_serving)->get_options().listen_address});
+  const TimePoint start_time = cluster.get_admin_process().get_time();
+  EXPECT_THAT(cluster.run_task(admin.get_cluster_status(PoolDetail::kSummary)).status().message(),
+              testing::HasSubstr("the directory is unavailable"));
+  EXPECT_LE(to_seconds(cluster.get_admin_process().get_time() - start_time), 2);
 }
 
 class PoolCountEstimate : public testing::TestWithParam<PoolOptions> {};

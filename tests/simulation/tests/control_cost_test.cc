@@ -110,7 +110,7 @@ TEST(PoolTraffic, OfConcurrentVolumeCreationsIsShared) {
   };
   const uint64_t single_count = count_calls(1);
   EXPECT_EQ(single_count, pool.get_member_count());
-  EXPECT_LT(count_calls(32), 28 * single_count);
+  EXPECT_LT(count_calls(32), 4 * single_count);
 }
 
 TEST(LayoutLookup, CallsNoMemberDuringAnElection) {

@@ -1,7 +1,5 @@
 // An overload of the whole fleet must end by itself, and must not be taken for a failure.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/runtime/shared_resources.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -101,10 +99,68 @@ uint64_t count_moves_in_rack_overload(Duration delay) {
 
 TEST(OverloadedRack, KeepsItsReplicas) { EXPECT_EQ(count_moves_in_rack_overload(3s), 0); }
 
-// The links close before the first late answer, and the grace period ends before a new link has one.
-TEST(KnownIssue, OverloadedRackIsRepairedAsAFailedOne) {
-  const uint64_t move_count = count_moves_in_rack_overload(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(move_count, 0), "move_count");
+// The links close before the first late answer, so only a datagram shows that the rack is running.
+TEST(OverloadedRack, KeepsItsReplicasAlthoughItsLinksClose) { EXPECT_EQ(count_moves_in_rack_overload(4s), 0); }
+
+TEST(OverloadedRack, KeepsItsReplicasInALargeFleet) {
+  const LargeFleetMode large_fleet_mode;
+  EXPECT_EQ(count_moves_in_rack_overload(12s), 0);
+}
+
+// Each rack is one host with eight servers.
+struct SlowHost : testing::Test {
+  static constexpr size_t kHostCount = 5;
+
+  SlowHost() { cluster.advance_time(15s); }
+
+  void TearDown() override { EXPECT_OK(cluster.verify_final_state()); }
+
+  [[nodiscard]] bool wait_for_move(Duration timeout) {
+    return cluster.wait_until([&] { return cluster.get_counters(pool_id).started_move_count() > 0; }, timeout, 100ms);
+  }
+
+  // Keeps `delay` in the queue of the server's link, until the first move or `timeout`.
+  [[nodiscard]] bool wait_for_move_with_link_delay(Duration delay, Duration timeout) {
+    server.get_process().set_link(&link);
+    for (Duration elapsed_time = 0s; elapsed_time < timeout; elapsed_time += 100ms) {
+      const TimePoint now = cluster.get_simulation().get_time();
+      const Duration gap = std::max<Duration>(0s, delay - link.outgoing.get_backlog(now));
+      link.outgoing.transmit_bytes(static_cast<size_t>(to_seconds(gap) * link.outgoing.get_bytes_per_second()), now);
+      if (wait_for_move(100ms)) return true;
+    }
+    return false;
+  }
+
+  SharedLink link{125e6};
+  LoadedCluster cluster{{.rack_count = kHostCount,
+                         .servers_per_rack = 8,
+                         .configure_server = [](size_t index, server::ServerOptions& options, ServerHardware&) {
+                           options.host_id = 1 + index % kHostCount;
+                         }}};
+  PoolId pool_id = cluster.create_loaded_pool();
+  SimulatedServer& server = cluster.get_plain_member(pool_id);
+};
+
+TEST_F(SlowHost, IsEvacuatedAfterATimeThatGrowsWithItsServers) {
+  server.get_process().set_stalls(0.4, 20ms);
+  EXPECT_FALSE(wait_for_move(110s));
+  EXPECT_TRUE(wait_for_move(1min));
+}
+
+TEST_F(SlowHost, WhoseLinkQueuesLongerThanAConnectionAttemptIsRepairedLater) {
+  EXPECT_FALSE(wait_for_move_with_link_delay(3500ms, 1min));
+  EXPECT_TRUE(wait_for_move_with_link_delay(3500ms, 2min));
+}
+
+TEST(LargeFleet, RepairsAKilledServerSoonerThanASilentOne) {
+  const LargeFleetMode large_fleet_mode;
+  for (const auto& [crash_kind, timeout] : {std::pair(CrashKind::kKill, 15s), {CrashKind::kPowerLoss, 30s}}) {
+    LoadedCluster cluster({.rack_count = 6});
+    const PoolId pool_id = cluster.create_pool(kLaxPool);
+    cluster.advance_time(2min);
+    cluster.get_plain_member(pool_id).crash(crash_kind);
+    EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_counters(pool_id).started_move_count() > 0; }, timeout));
+  }
 }
 
 }  // namespace

@@ -72,7 +72,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--hot-pool-factor", type=float, default=1, help="1 is 240 hot pools per 18,000 servers")
     parser.add_argument("--wide-volumes-per-host", type=int, default=6, help="of the largest pool")
     parser.add_argument("--gateways-per-host", type=int, default=4, help="one process each")
-    parser.add_argument("--attached-volume-count", type=int, default=0, help="attach these at once, instead of the load")
+    parser.add_argument(
+        "--attached-volume-count", type=int, default=0, help="attach these at once, instead of the load"
+    )
     parser.add_argument("--baseline-s", type=int, default=60, help="load before the failure")
     parser.add_argument("--failure-s", type=int, default=150, help="load while the rack is paused")
     parser.add_argument("--return-s", type=int, default=30, help="load after the rack's return")

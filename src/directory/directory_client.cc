@@ -411,14 +411,16 @@ Task<Result<proto::PoolLayout>> DirectoryClient::fetch_current_layout(std::strin
   co_return std::move(*answer->mutable_layout());
 }
 
-Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accepts_partial_list, Duration silence_timeout) {
+Task<Result<std::vector<proto::PoolRef>>> DirectoryClient::list_pools(bool accepts_partial_list,
+                                                                      Duration silence_timeout) {
   const auto is_usable = [](const auto& /*page*/) { return true; };
   std::vector<proto::PoolRef> pools;
   proto::ListDirectoryRequest request;
   bool is_complete = true;
   bool has_leader = false;
   while (true) {
-    auto result = co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list, silence_timeout);
+    auto result =
+        co_await implementation_->run_query(request, kLeaderTimeout, is_usable, accepts_partial_list, silence_timeout);
     auto& page = result.response;
     has_leader = result.is_current;
     is_complete &= (result.is_current || !accepts_partial_list) && page.ok() && !page->may_lack_pools() &&

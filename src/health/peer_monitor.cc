@@ -77,10 +77,10 @@ struct Peer {
   bool is_silent = false;
   bool is_disk_stalled = false;
   bool is_call_pending = false;
-  bool is_reachable = false;   // The latest heartbeat to the peer has succeeded.
-  bool is_answer_due = false;  // A heartbeat has failed or is pending.
+  bool is_reachable = false;        // The latest heartbeat to the peer has succeeded.
+  bool is_answer_due = false;       // A heartbeat has failed or is pending.
   bool has_failed_at_once = false;  // The latest heartbeat to the peer.
-  Duration round_trip{};       // Of the latest answered heartbeat to the peer.
+  Duration round_trip{};            // Of the latest answered heartbeat to the peer.
   // A late datagram explains the silence until then. Heartbeats cannot, once the queue outlasts their link's timeouts.
   TimePoint explanation_end_time = TimePoint::min();
   TimePoint next_datagram_time = TimePoint::min();

@@ -27,7 +27,13 @@ def run_benchmark(binary: Path, tmp_path: Path, *flags: str) -> str:
             f"--hosts={','.join(HOSTS)}",
         ]
         command += [f"--secret-file={tmp_path / 'secret'}", f"--base-port={base_port}", "--servers-per-host=15"]
-        command += ["--rack-count=10", "--sold-fraction=0.5", "--hot-pool-iops=200", "--wide-volumes-per-host=2", *flags]
+        command += [
+            "--rack-count=10",
+            "--sold-fraction=0.5",
+            "--hot-pool-iops=200",
+            "--wide-volumes-per-host=2",
+            *flags,
+        ]
         runners = [
             subprocess.Popen(
                 [*command, f"--host-index={index}", f"--directory={tmp_path / str(index)}", f"--record={record}"],
@@ -50,5 +56,7 @@ def test_every_volume_is_loaded_and_read_back(binary: Path, tmp_path: Path) -> N
 
 @pytest.mark.slow
 def test_every_volume_attaches(binary: Path, tmp_path: Path) -> None:
-    report = run_benchmark(binary, tmp_path, "--attached-volume-count=300", "--gateways-per-host=5", "--failed-server-count=0")
+    report = run_benchmark(
+        binary, tmp_path, "--attached-volume-count=300", "--gateways-per-host=5", "--failed-server-count=0"
+    )
     assert "Verified volumes: 300 of 300, with 0 wrong blocks." in report

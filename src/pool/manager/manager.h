@@ -161,7 +161,7 @@ class Manager {
   TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_silent_majority_ = false;
   bool has_unpolled_writes_ = false;
-  int confirmed_shard_count_ = 1;  // See confirm_shard_count().
+  int confirmed_shard_count_ = 1;   // See confirm_shard_count().
   size_t queued_change_count_ = 0;  // The calls of commit_change() that hold or wait for the log.
   Timer catalog_timer_{context_.server.runtime, [this] { publish_catalog(); }};
   Throttle fleet_check_throttle_{kFleetCheckInterval};

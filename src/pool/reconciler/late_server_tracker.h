@@ -19,10 +19,12 @@ class LateServerTracker {
   // `silent_ids` holds the servers that the manager cannot reach either.
   void add_report(uint64_t gateway_id, const std::set<ServerId>& late_ids, const std::set<ServerId>& silent_ids,
                   TimePoint now);
-  // Whether most gateways have reported the server for `min_late_time`, which is at least kMinLateTime.
+  // Whether most gateways report the server, in a LatePeriod that has lasted for `min_late_time`.
   [[nodiscard]] bool is_late(ServerId server_id, TimePoint now, Duration min_late_time = kMinLateTime) const;
   // Returns the servers that were late recently. They should get no new member, although their reports have ended.
-  [[nodiscard]] std::set<ServerId> list_excluded_servers(TimePoint now) const;
+  // Only a member shows whether a server has recovered. With `is_for_missing_standby`, which copies no data, the
+  // exclusion therefore lasts only half as long as the server has been late.
+  [[nodiscard]] std::set<ServerId> list_excluded_servers(TimePoint now, bool is_for_missing_standby = false) const;
 
  private:
   struct Gateway {
@@ -30,13 +32,13 @@ class LateServerTracker {
     std::map<ServerId, Duration> late_times;
   };
 
-  struct Lateness {
-    TimePoint report_time;
-    Duration duration;  // That most gateways have reached.
+  struct LatePeriod {
+    TimePoint start_time;
+    TimePoint end_time;
   };
 
   std::map<uint64_t, Gateway> gateways_;
-  std::map<ServerId, Lateness> late_servers_;
+  std::map<ServerId, LatePeriod> late_periods_;  // A period includes interruptions that are shorter than an exclusion.
 };
 
 // Returns how long a server must be late before it is evacuated. A slow disk is reported by its server, so the cause is

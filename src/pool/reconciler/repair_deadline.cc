@@ -85,7 +85,8 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
         .stored_bytes = bytes,
         .outage_count = member.outage_count,
         .reboot_time = std::chrono::seconds(member.peer.server.reboot_time_s()),
-        .queueing_allowance = member.peer.is_refusing || queueing_allowance == 0s ? 0s : queueing_allowance + bidding_delay,
+        .queueing_allowance =
+            member.peer.is_refusing || queueing_allowance == 0s ? 0s : queueing_allowance + bidding_delay,
         .bidding_delay = bidding_delay,
         .maintenance_check_time =
             member.is_in_maintenance ? observations.now + kMaintenanceCheckInterval : TimePoint::min()};

@@ -88,7 +88,9 @@ TEST(AdminClient, ClusterStatusReportsSilentDirectoryVotersWithinTwoSimulatedSec
   for (const proto::ServerRef& voter : cluster.find_leader(group_id)->find_group(group_id)->get_voters())
     cluster.get_server(voter.name()).pause();
   AdminClient admin(cluster.get_admin_process(), cluster.get_admin_endpoint(),
-                    {std::ranges::find_if(cluster.get_servers(), &simulation::SimulatedServer::is_serving)->get_options().listen_address});
+                    {std::ranges::find_if(cluster.get_servers(), &simulation::SimulatedServer::is_serving)
+                         ->get_options()
+                         .listen_address});
   const TimePoint start_time = cluster.get_admin_process().get_time();
   EXPECT_THAT(cluster.run_task(admin.get_cluster_status(PoolDetail::kSummary)).status().message(),
               testing::HasSubstr("the directory is unavailable"));

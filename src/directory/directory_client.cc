@@ -11,6 +11,7 @@
 #include "membership/membership.h"
 #include "membership/server_record.h"
 #include "rpc/gathered_call.h"
+#include "rpc/hedged_call.h"
 #include "rpc/retry_policy.h"
 #include "runtime/parallel.h"
 #include "runtime/timeout.h"
@@ -204,11 +205,22 @@ class DirectoryClient::Implementation {
     const bool has_usable_answer = newest != nullptr && is_usable(*newest);
     const bool expects_leader = !accepts_stale_answer && answers.has_majority(leader_client_->get_voters().size());
     if (timeout > 0s && (expects_leader || !has_usable_answer)) {
-      response = co_await call_leader(request, newest != nullptr ? timeout : std::min(timeout, silence_timeout));
+      const bool may_end_early = newest == nullptr && silence_timeout < timeout;
+      if (may_end_early) response = co_await call_leader(request, silence_timeout);
+      if (!may_end_early || (!response.ok() && co_await has_running_voter()))
+        response = co_await call_leader(request, timeout);
       if (response.ok()) co_return {std::move(response), true};
     }
     if (has_usable_answer) response = *newest;
     co_return {std::move(response), false, newest != nullptr};
+  }
+
+  // A voter that has just restarted runs, but may refuse every query.
+  Task<bool> has_running_voter() {
+    const rpc::HedgeOptions options{.delay = 10ms, .timeout = kPromptTimeout};
+    co_return (
+        co_await rpc::call_any(runtime_, endpoint_, list_voter_addresses(), proto::GetClusterRecordRequest(), options))
+        .ok();
   }
 
   template <typename Request>

@@ -16,7 +16,7 @@ namespace fedpool::directory {
 // Covers several elections.
 inline constexpr Duration kLeaderTimeout = 8s;
 // Lets a status report within 2 s that no voter of the directory answers.
-inline constexpr Duration kStatusSilenceTimeout = 700ms;
+inline constexpr Duration kStatusSilenceTimeout = 500ms;
 
 using LayoutResult = Result<proto::GetPoolLayoutRequest::Response>;
 
@@ -58,7 +58,7 @@ class DirectoryClient {
   // answer of a voter that has caught up since its start. Sorted by name. The listings also use that of any other
   // voter, and with `accepts_partial_list` wait for no election and need no voter. The live servers then add the pools
   // that the answer lacks. They also add those that have not registered since a loss of the directory.
-  // `silence_timeout` limits the wait for a leader if no voter has answered in the first 0.8 s.
+  // `silence_timeout` limits the wait for a leader if no voter runs.
   Task<Result<std::vector<proto::PoolRef>>> list_pools(bool accepts_partial_list = false,
                                                        Duration silence_timeout = kLeaderTimeout);
   Task<Result<std::vector<std::string>>> list_pool_names();

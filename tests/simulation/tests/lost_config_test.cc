@@ -104,6 +104,7 @@ TEST_F(VolumeOnNewShards, BlocksTheRecoveryWhileAPossibleHolderIsSilent) {
   ASSERT_EQ(survivor_.find_group(consensus::GroupId{to_number(pool_id_)}), nullptr);
   ASSERT_OK(create_volume("deleted"));
   ASSERT_OK(cluster_.run_task(cluster_.get_admin().delete_volume("db", "deleted", /*is_forced=*/true)));
+  cluster_.add_server(survivor_.get_rack());  // The pool may use all others.
   cluster_.advance_time(10s);
   survivor_.crash();
   ASSERT_THAT(create_volume("second"), has_error(absl::StatusCode::kUnavailable, "not confirmed"));
@@ -120,6 +121,7 @@ TEST_F(VolumeOnNewShards, BlocksTheRecoveryWhileAPossibleHolderIsSilent) {
     server.crash();
   }
   // The lost servers may have moved a shard of the volume to it.
+  ASSERT_NE(unnamed, nullptr);
   unnamed->crash();
   survivor_.start();
   cluster_.advance_time(30s);

@@ -40,6 +40,7 @@ Manager::Manager(const ServerContext& server, consensus::Group& group, const Rep
   tasks_.spawn(shift_grants());
   tasks_.spawn(record_attachments());
   tasks_.spawn(watch_majorities());
+  tasks_.spawn(expire_retained_volumes());
 }
 
 void Manager::handle_command(const proto::PoolCommand& command) {
@@ -50,6 +51,10 @@ void Manager::handle_command(const proto::PoolCommand& command) {
   observations.shards.resize(shards.size());
   for (const proto::ShardRecord& shard : shards | std::views::drop(previous_count)) index_shard(shard);
   for (const proto::ShardRecord& shard : command.shards()) index_shard(shard);
+  if (std::ranges::any_of(command.volumes(), &proto::VolumeLayout::has_retention)) {
+    has_retention_change_ = true;
+    retention_changed_.notify_all();
+  }
   if (command.has_plan()) settings_.clear();
   update_settings();
   // The placed shards carry the traffic of the others.

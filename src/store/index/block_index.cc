@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "store/index/object_snapshot.h"
+#include "store/prefetch.h"
 
 namespace fedpool::store {
 namespace {
@@ -58,18 +59,19 @@ BlockIndex::BlockIndex(uint64_t address_count, uint64_t memory_limit_bytes)
 }
 
 const BlockIndex::Object& BlockIndex::get_object(ObjectId object_id) const {
-  const auto position = objects_.find(object_id);
-  return position == objects_.end() ? empty_object_ : *position->second;
+  const auto position = objects_by_id_.find(object_id);
+  return position == objects_by_id_.end() ? empty_object_ : *position->second;
 }
 
 BlockIndex::Object& BlockIndex::edit_object(ObjectId object_id) {
   if (snapshot_ != nullptr) snapshot_->preserve_object(object_id);
   std::shared_ptr<Object>& object = objects_[object_id];
+  if (object.use_count() == 1) return *object;
   if (!object) {
     object = std::make_shared<Object>();
     append_leaf(object->leaves, add_leaf(object_id, 0, {}));
   }
-  return copy_if_shared(object);
+  return *(objects_by_id_[object_id] = &copy_if_shared(object));
 }
 
 size_t BlockIndex::get_rank(const Leaf& leaf) {
@@ -123,18 +125,20 @@ void BlockIndex::assign_extent(Leaf& leaf, const StoredExtent& extent) {
 
 void BlockIndex::apply_effect(ObjectId object_id, Object& object, const RecordEffect& effect, Version watermark) {
   const uint64_t old_block_count = object.leaves.get_summary().data_block_count;
-  for (const StoredExtent& extent : effect.removed) {
-    object.leaves.update_leaves(extent.blocks, [&](Leaf& leaf, BlockRange leaf_blocks) {
-      leaf.summary -= ExtentSummary::from_extent(extent.clip_to(leaf_blocks));
-    });
-  }
+  std::span<const StoredExtent> removed = effect.removed;
   // A split recomputes the summaries, so it must wait until they match the extents again.
   std::vector<uint64_t> large_leaf_begins;
   for (const StoredExtent& extent : effect.added) {
     object.end_block = std::max(object.end_block, extent.blocks.end);
     object.leaves.update_leaves(extent.blocks, [&](Leaf& leaf, BlockRange leaf_blocks) {
+      const StoredExtent part = extent.clip_to(leaf_blocks);
+      while (!removed.empty() && removed.front().blocks.overlaps(part.blocks)) {
+        leaf.summary -= ExtentSummary::from_extent(removed.front().clip_to(part.blocks));
+        if (removed.front().blocks.end > part.blocks.end) break;
+        removed = removed.subspan(1);
+      }
       const bool was_large = should_split(leaf);
-      assign_extent(leaf, extent.clip_to(leaf_blocks));
+      assign_extent(leaf, part);
       if (!was_large && should_split(leaf)) large_leaf_begins.push_back(leaf_blocks.begin);
     });
   }
@@ -274,6 +278,7 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
   if (record.deletes_object) {
     release_versions(record.object_id, object, {}, freed_runs);
     add_blocks(record.object_id, -static_cast<int64_t>(old_block_count));
+    objects_by_id_.erase(record.object_id);
     add_garbage(std::move(objects_.extract(record.object_id).mapped()));
     return true;
   }
@@ -348,7 +353,7 @@ bool BlockIndex::apply_record(PageMoveRecord& record, std::vector<BlockRun>& fre
   return true;
 }
 
-void BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) const {
+BlockIndex::LeafViewList BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) const {
   absl::InlinedVector<const LeafDirectory*, kMaxTransferBlocks> directories;
   for (const WriteRecord* record : records) {
     directories.push_back(&get_object(record->object_id).leaves);
@@ -357,9 +362,19 @@ void BlockIndex::prefetch_leaves(std::span<const WriteRecord* const> records) co
   }
   for (int depth = 0; depth < LeafDirectory::kPrefetchDepth; ++depth) {
     for (size_t index = 0; index < records.size(); ++index) {
-      directories[index]->prefetch_leaf(records[index]->blocks.begin, depth);
+      directories[index]->prefetch_slots(records[index]->blocks.begin, depth);
     }
   }
+  LeafViewList views;
+  for (size_t index = 0; index < records.size(); ++index) {
+    prefetch_values(std::span(views.emplace_back(directories[index]->find_leaf(records[index]->blocks.begin)).leaf, 1));
+  }
+  for (int depth = 0; depth < Leaf::kPrefetchDepth; ++depth) {
+    for (size_t index = 0; index < records.size(); ++index) {
+      views[index].leaf->prefetch_extent(records[index]->blocks.begin, depth);
+    }
+  }
+  return views;
 }
 
 bool BlockIndex::load_record(const ObjectRecord& record) {
@@ -377,6 +392,7 @@ bool BlockIndex::load_record(LeafRecord& record) {
     std::shared_ptr<Object>& object = is_garbage ? garbage_.emplace_back() : objects_[object_id];
     object = std::make_shared<Object>(Object{.watermark = watermark, .end_block = end_block});
     loading_object_ = object.get();
+    if (!is_garbage) objects_by_id_[object_id] = loading_object_;
   }
   Leaf leaf{.summary = record.summary, .recent = std::move(record.recent)};
   if (record.page) {
@@ -457,9 +473,17 @@ void BlockIndex::pin_prior_pages(ObjectRange range, PinnedPages& pages) const {
 }
 
 void BlockIndex::visit_extents(ObjectRange range, ExtentVisitor visitor) const {
+  FEDPOOL_CHECK(try_visit_extents(range, visitor), "an index page of begin={} end={} is not loaded", range.blocks.begin,
+                range.blocks.end);
+}
+
+bool BlockIndex::try_visit_extents(ObjectRange range, ExtentVisitor visitor) const {
+  bool is_loaded = true;
   get_object(range.object_id).leaves.visit_leaves(range.blocks, [&](LeafView view) {
-    return view.leaf->visit_extents(view.blocks.intersect(range.blocks), Version{}, visitor);
+    is_loaded = !view.leaf->lacks_page();
+    return is_loaded && view.leaf->visit_extents(view.blocks.intersect(range.blocks), Version{}, visitor);
   });
+  return is_loaded;
 }
 
 StoredExtentList BlockIndex::list_extents(ObjectRange range) const {

@@ -38,13 +38,16 @@ Fleet::Fleet(const FleetOptions& options)
     : options_(options),
       simulation_(options.seed, options.thread_count, divide_rounding_up(options.server_count, kServersPerHost),
                   options.host_core_count) {
-  while (servers_.size() < options.server_count) add_server(servers_.size() % get_rack_count());
+  for (size_t index = 0; index < options.server_count; ++index) {
+    const size_t rack_index = index % get_rack_count();
+    const size_t number = options_.has_uniform_racks ? rack_index : index / get_rack_count();
+    add_server(rack_index, kGenerations[number % kGenerations.size()]);
+  }
   for (size_t index = 0; index < kJoinAddressCount; ++index) join_addresses_.push_back(servers_[index].get_address());
 }
 
-ModelServer& Fleet::add_server(size_t rack_index) {
-  const size_t number = options_.has_uniform_racks ? rack_index : servers_.size() / get_rack_count();
-  ModelServer& server = servers_.emplace_back(simulation_, rack_index, kGenerations[number % kGenerations.size()]);
+ModelServer& Fleet::add_server(size_t rack_index, Generation generation) {
+  ModelServer& server = servers_.emplace_back(simulation_, rack_index, generation);
   if (options_.uplink_gbit_s > 0) server.uplinks = &uplinks_;
   return server;
 }

@@ -41,7 +41,10 @@ class Fleet {
   // Returns the errors of the pools that were refused.
   std::vector<std::string> create_pools();
 
-  ModelServer& add_server(size_t rack_index);
+  // The new server has the rack and the hardware of `departed`.
+  ModelServer& add_replacement(const ModelServer& departed) {
+    return add_server(departed.rack_index, departed.generation);
+  }
   void start_server(ModelServer& server) { server.start_process(join_addresses_); }
   void drain_server(const ModelServer& server);
 
@@ -66,6 +69,7 @@ class Fleet {
   [[nodiscard]] size_t get_rack_count() const { return divide_rounding_up(options_.server_count, options_.rack_size); }
 
  private:
+  ModelServer& add_server(size_t rack_index, Generation generation);
   std::vector<proto::PoolTarget> draw_targets();
 
   FleetOptions options_;

@@ -11,7 +11,9 @@ namespace {
 
 using CopysetBytes = std::map<ServerSet, double>;
 
-constexpr double kAnnualFailureRate = 0.02;
+constexpr Duration kYear = 8766h;
+// Of one server: a typical disk, and three permanent failures an hour among 18,000 servers.
+constexpr std::array kAnnualFailureRates = {std::pair("", 0.02), std::pair("_in_churn", 3.0 * 8766 / 18'000)};
 
 struct GrantedAmounts {
   double bytes = 0;
@@ -62,21 +64,30 @@ std::vector<double> estimate_repair_seconds(Fleet& fleet, const CopysetBytes& co
   return repair_seconds;
 }
 
-// A copyset is lost if one of its servers fails while all its others are under repair. Failures are independent.
+// A copyset is lost if one of its servers fails while all its others are under repair, and loses its majority if one of
+// the two others is. Failures are independent.
 void report_durability(Fleet& fleet, const CopysetBytes& copysets, Report& report) {
   const std::vector<double> repair_seconds = estimate_repair_seconds(fleet, copysets);
-  double loss_rate = 0;
-  for (const auto& [copyset, bytes] : copysets) {
-    for (const size_t last : copyset) {
-      double rate = kAnnualFailureRate;
-      for (const size_t other : copyset) {
-        if (other != last) rate *= kAnnualFailureRate * repair_seconds[other] / to_seconds(8766h);
-      }
-      loss_rate += rate;
-    }
-  }
   report.add_distribution("estimated_server_repair_s", repair_seconds);
-  report.add_figure("annual_loss_probability", loss_rate);
+  for (const auto& [suffix, failure_rate] : kAnnualFailureRates) {
+    double loss_rate = 0;
+    double majority_loss_rate = 0;
+    std::set<std::pair<size_t, size_t>> counted_pairs;
+    for (const auto& [copyset, bytes] : copysets) {
+      for (const size_t last : copyset) {
+        double rate = failure_rate;
+        for (const size_t other : copyset) {
+          if (other == last) continue;
+          const double repair_probability = failure_rate * repair_seconds[other] / to_seconds(kYear);
+          rate *= repair_probability;
+          if (counted_pairs.emplace(last, other).second) majority_loss_rate += failure_rate * repair_probability;
+        }
+        loss_rate += rate;
+      }
+    }
+    report.add_figure(fmt::format("annual_loss_probability{}", suffix), loss_rate);
+    report.add_figure(fmt::format("annual_majority_losses{}", suffix), majority_loss_rate);
+  }
 }
 
 }  // namespace

@@ -1,8 +1,11 @@
 #include "scenarios.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 
+#include "admin/removal_policy.h"
 #include "base/check.h"
+#include "base/server_ref.h"
 #include "runtime/condition.h"
 
 namespace fedpool::scale {
@@ -19,6 +22,8 @@ constexpr Duration kEarlyIdleDelay = 10s;
 constexpr Duration kDetectionDuration = 10s;
 
 constexpr Duration kEventInterval = 2min;
+constexpr Duration kRemovalDelay = 2h;
+constexpr Duration kGrowthInterval = 2h;
 constexpr Duration kStartupSpread = 3s;
 constexpr Duration kColdStartTimeout = 1min;
 
@@ -140,6 +145,35 @@ ModelServer& draw_active_server(Fleet& fleet) {
     ModelServer& server = servers[1 + fleet.get_simulation().get_random().draw_below(servers.size() - 1)];
     if (server.is_serving() && !server.instance->get_ledger().is_draining()) return server;
   }
+}
+
+void stop_drained_servers(Fleet& fleet) {
+  for (ModelServer& server : fleet.get_servers()) {
+    if (!server.is_serving() || !server.instance->get_ledger().is_draining()) continue;
+    const auto record = server.instance->get_membership().find_server(get_server_id(server.instance->get_ref()));
+    if (!record || record->offer().state() != proto::ServerOffer::DRAINED) continue;
+    server.cut_power();
+    server.disk = {};
+  }
+}
+
+// Prints the means over the running servers, and the metadata by the first part of its key.
+void print_growth(Fleet& fleet, Duration elapsed_time) {
+  uint64_t server_count = 0;
+  uint64_t known_count = 0;
+  std::map<std::string, uint64_t> bytes_by_prefix;
+  for (const ModelServer& server : fleet.get_servers()) {
+    if (!server.is_serving()) continue;
+    ++server_count;
+    known_count += server.instance->get_membership().list_known_servers().size();
+    for (const auto& [key, value] : server.disk.metadata)
+      bytes_by_prefix[key.substr(0, key.find('/'))] += key.size() + value->size();
+  }
+  const struct mallinfo2 heap = mallinfo2();
+  fmt::print(stderr, "churn_hours={} servers={} known_servers={} heap_kib={} metadata_bytes:", elapsed_time / 1h,
+             server_count, known_count / server_count, (heap.uordblks + heap.hblkhd) / server_count / kKiB);
+  for (const auto& [prefix, bytes] : bytes_by_prefix) fmt::print(stderr, " {}={}", prefix, bytes / server_count);
+  fmt::print(stderr, "\n");
 }
 
 void measure_idle_costs(Fleet& fleet, const std::string& prefix, Duration duration, Report& report) {
@@ -333,8 +367,8 @@ void run_cold_start(Fleet& fleet, Report& report) {
 void run_churn(Fleet& fleet, Duration duration, uint32_t speedup, Report& report) {
   enum class Event { kRestart, kPause, kFailure, kDrain, kArrival };
   using enum Event;
-  constexpr std::array kEvents = {kFailure, kRestart, kPause,   kDrain, kRestart,
-                                  kPause,   kArrival, kRestart, kPause, kRestart};
+  constexpr std::array kEvents = {kFailure, kRestart, kPause,   kDrain,   kRestart,
+                                  kPause,   kArrival, kRestart, kArrival, kRestart};
   ParallelSimulation& simulation = fleet.get_simulation();
   const PoolViews before = wait_until_settled(fleet, report);
   uint64_t lost_bytes = 0;
@@ -349,31 +383,53 @@ void run_churn(Fleet& fleet, Duration duration, uint32_t speedup, Report& report
     });
     return failure_times.empty();
   };
+  ModelServer& operator_host = fleet.get_servers().front();
+  admin::AdminClient client(operator_host, operator_host.instance->get_endpoint(), fleet.get_join_addresses());
+  admin::RemovalPolicy policy(operator_host, client, kRemovalDelay / speedup);
+  TaskScope policy_checks;
+  policy_checks.spawn(policy.run_checks());
+  std::deque<const ModelServer*> departed_servers;
+  int64_t skipped_failure_count = 0;
   fleet.set_copy_speedup(speedup);
   for (int64_t event_index = 0; event_index * kEventInterval < duration; ++event_index) {
+    if (event_index % (kGrowthInterval / kEventInterval) == 0) print_growth(fleet, event_index * kEventInterval);
     const TimePoint next_event_time = simulation.get_time() + kEventInterval / speedup;
-    const Event event = kEvents[event_index % kEvents.size()];
+    Event event = kEvents[event_index % kEvents.size()];
+    // Two failures may take a majority, which needs an operator. report_placement() gives the rate of that.
+    if (event == kFailure && !failure_times.empty()) {
+      event = kDrain;
+      ++skipped_failure_count;
+    }
     ModelServer& server = draw_active_server(fleet);
-    if (event == kFailure || event == kDrain) lost_bytes += sum_holdings(fleet, {server.get_index()}).byte_count;
+    if (event == kFailure || event == kDrain) {
+      lost_bytes += sum_holdings(fleet, {server.get_index()}).byte_count;
+      departed_servers.push_back(&server);
+    }
     if (event == kFailure) failure_times[server.get_index()] = fleet.get_modelled_time();
     if (event == kFailure || event == kRestart) server.cut_power();
+    if (event == kFailure) server.disk = {};
     if (event == kPause) server.set_state(Node::State::kPaused);
     if (event == kDrain) fleet.drain_server(server);
-    if (event == kArrival) fleet.start_server(fleet.add_server(server.rack_index));
+    if (event == kArrival) {
+      fleet.start_server(fleet.add_replacement(*departed_servers.front()));
+      departed_servers.pop_front();
+    }
     simulation.advance_time(simulation.get_random().add_jitter(event == kRestart ? 40s : 10s));
     if (event == kRestart) fleet.start_server(server);
     if (event == kPause) server.set_state(Node::State::kRunning);
-    while (simulation.get_time() < next_event_time) {
+    do {
       if (!failure_times.empty()) observe_repairs(fleet.inspect_pools());
       check_ledgers(fleet, report);
-      simulation.advance_time(std::min<Duration>(10s, next_event_time - simulation.get_time()));
-    }
-    print_progress(fleet, fleet.inspect_pools());
+      simulation.advance_time(std::clamp<Duration>(next_event_time - simulation.get_time(), 0s, 10s));
+    } while (simulation.get_time() < next_event_time);
+    stop_drained_servers(fleet);
   }
   const PoolViews after = wait_until_settled(fleet, report, observe_repairs);
+  print_growth(fleet, duration);
   uint64_t election_count = 0;
   for (const auto& [name, pool] : after) election_count += pool.term - before.at(name).term;
   report.add_figure("churn_elections", static_cast<double>(election_count));
+  report.add_figure("churn_failures_replaced_by_drains", static_cast<double>(skipped_failure_count));
   report.add_figure("churn_failed_or_drained_tb", divide_counts(lost_bytes, kTB));
   report.add_figure("churn_moved_tb", divide_counts(subtract_counters(after, before).moved_bytes(), kTB));
   report.add_distribution("churn_server_repair_s", repair_seconds);

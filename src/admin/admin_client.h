@@ -173,7 +173,7 @@ class AdminClient {
   // `listing` replaces list_registered_pools().
   Task<Result<ClusterStatus>> get_cluster_status(PoolDetail detail, Task<Result<std::vector<proto::PoolRef>>> listing);
 
-  Task<Result<std::vector<proto::ServerRecord>>> list_servers();
+  Task<Result<std::vector<proto::ServerRecord>>> list_servers(bool includes_replaced = false);
   Task<Result<std::vector<proto::ServerRecord>>> select_servers(ServerSelection selection);
   // Returns once the server has recorded the change.
   Task<Status> set_drain(std::string server_name, bool is_draining);
@@ -195,6 +195,9 @@ class AdminClient {
   Task<Status> remove_server(std::string server_name);
   // Removes no server if one of them is refused.
   Task<Status> remove_servers(std::vector<std::string> server_names);
+  // Removes those of `servers` that do not answer, and to which neither the directory nor a pool refers. Returns them.
+  // Fails with kUnavailable, and removes none, while a pool has no manager or is unavailable.
+  Task<Result<std::vector<proto::ServerRef>>> remove_unused_servers(std::vector<proto::ServerRef> servers);
   // As remove_servers(), for every identity of a group too. Returns the names.
   Task<Result<std::vector<std::string>>> remove_selection(ServerSelection selection);
   // Asserts that the disks of these running servers were not restored from a copy. Confirms none if one is not found.

@@ -1,5 +1,6 @@
 // The operations on servers.
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "admin/admin_client.h"
@@ -66,7 +67,9 @@ Status refuse_harmful_maintenance(const std::vector<std::string>& effects) {
                   effects.size() == 1 ? "" : "s", effects.front()));
 }
 
-Task<Result<ServerRecords>> AdminClient::list_servers() { return fleet_.list_servers(); }
+Task<Result<ServerRecords>> AdminClient::list_servers(bool includes_replaced) {
+  return fleet_.list_servers(includes_replaced);
+}
 
 Task<Result<ServerRecords>> AdminClient::select_servers(ServerSelection selection) {
   const Result<ServerRecords> servers = co_await fleet_.list_servers();
@@ -266,6 +269,25 @@ Task<Result<std::vector<std::string>>> AdminClient::remove_selection(ServerSelec
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await remove_servers(selection.names));
   co_return names;
+}
+
+Task<Result<std::vector<proto::ServerRef>>> AdminClient::remove_unused_servers(std::vector<proto::ServerRef> servers) {
+  const Result<std::vector<proto::PoolStatus>> pools = co_await list_pools(PoolDetail::kConfirmedSummary);
+  FEDPOOL_CO_RETURN_IF_ERROR(pools.status());
+  for (const proto::PoolStatus& pool : *pools) {
+    if (!pool.is_confirmed() || pool.state() == proto::POOL_STATE_UNAVAILABLE)
+      co_return absl::UnavailableError(fmt::format("pool '{}' has no manager or is unavailable", pool.name()));
+    // No config names a replaced server that may have the only intact copy of a block.
+    for (const std::string& reason : pool.reasons()) {
+      const std::set<std::string> words = absl::StrSplit(reason, absl::ByAnyChar(" ,;:()"));
+      std::erase_if(servers, [&](const proto::ServerRef& server) { return words.contains(server.name()); });
+    }
+  }
+  if (!servers.empty()) servers = co_await resolver_.select_unused_servers(std::move(servers));
+  std::vector<ServerId> server_ids;
+  for (const proto::ServerRef& server : servers) server_ids.push_back(get_server_id(server));
+  if (!server_ids.empty()) FEDPOOL_CO_RETURN_IF_ERROR(co_await fleet_.remove_servers(std::move(server_ids)));
+  co_return servers;
 }
 
 Task<Status> AdminClient::remove_servers(std::vector<std::string> server_names) {

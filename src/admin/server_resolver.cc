@@ -186,6 +186,16 @@ Task<bool> ServerResolver::is_referenced(proto::ServerRef server) {
   co_return !(co_await find_referenced_identities(format_server_id(server), {})).empty();
 }
 
+Task<ServerList> ServerResolver::select_unused_servers(ServerList servers) {
+  const ServerList references = co_await find_referenced_identities("", servers);
+  ServerList unused;
+  for (const auto& [server, is_running] : co_await probe_identities(std::move(servers))) {
+    if (!is_running && std::ranges::count(references, server.server_id(), &proto::ServerRef::server_id) == 0)
+      unused.push_back(server);
+  }
+  co_return unused;
+}
+
 Task<Status> ServerResolver::wait_for_silence(proto::ServerRef server) {
   for (const TimePoint deadline = runtime_.get_time() + kSilenceTimeout;;
        co_await sleep_for(runtime_, kSilencePollInterval)) {

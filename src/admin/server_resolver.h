@@ -42,6 +42,8 @@ class ServerResolver {
   Task<Result<std::set<ServerId>>> find_removable_identities(std::string server_name);
   // Returns whether the directory or a reachable pool refers to this identity.
   Task<bool> is_referenced(proto::ServerRef server);
+  // Returns those of `servers` that neither answer nor are referenced in that sense.
+  Task<std::vector<proto::ServerRef>> select_unused_servers(std::vector<proto::ServerRef> servers);
   // A server whose disk is stalled can release nothing, and counts as drained once no shard has a replica on it.
   Task<Result<proto::GetDrainStatusRequest::Response>> get_drain_status(proto::ServerRef server);
 

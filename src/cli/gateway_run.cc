@@ -5,6 +5,7 @@
 
 #include "admin/http_api.h"
 #include "admin/previous_credential.h"
+#include "admin/removal_policy.h"
 #include "base/log.h"
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
@@ -40,6 +41,14 @@ Task<Status> serve_http(Session session, const traffic::GatewayStages& stages) {
   FEDPOOL_CO_RETURN_IF_ERROR(server.listen(address));
   log_info("serving the dashboard, API and metrics at http://{}; 'fedpool secret token' prints the token", address);
   notify_service_manager("READY=1");
+  co_await session.runtime.wait_for_termination_signal();
+  co_return absl::OkStatus();
+}
+
+Task<Status> remove_silent_servers(Session session) {
+  admin::RemovalPolicy policy(session.runtime, session.admin, session.arguments.get_duration("--remove-servers-after"));
+  TaskScope checks;
+  checks.spawn(policy.run_checks());
   co_await session.runtime.wait_for_termination_signal();
   co_return absl::OkStatus();
 }
@@ -152,6 +161,9 @@ Result<std::future<Status>> start_vhost_listeners(const Arguments& arguments, Vo
 
 Task<Status> serve_volumes(Session session) {
   const Arguments& arguments = session.arguments;
+  if (arguments.contains("--remove-servers-after") && session.secret.get_subject())
+    co_return absl::InvalidArgumentError(
+        "--remove-servers-after requires the cluster secret, not a gateway credential");
   const Task<> termination = session.runtime.wait_for_termination_signal();  // Blocks the signals for all threads.
   std::vector<Mailbox> mailboxes(arguments.get_number("--threads"));         // The last is this thread's.
   if (!std::ranges::all_of(mailboxes, &Mailbox::is_open))
@@ -186,6 +198,10 @@ Task<Status> serve_volumes(Session session) {
     threads.push_back(start_thread(
         session, [&limits, &mailbox](Session own) { return serve_transferred_connections(own, limits, mailbox); },
         make_gateway_identity(arguments)));
+  }
+  if (arguments.contains("--remove-servers-after")) {
+    threads.push_back(
+        start_thread(session, remove_silent_servers, {.name = arguments.get_text("--name"), .is_gateway_api = true}));
   }
   // HTTP has its own thread, so that a listing of a large fleet does not delay block I/O.
   if (arguments.contains("--http-listen")) {
@@ -274,6 +290,13 @@ Command make_gateway_run_command() {
             .type = ValueType::kAddress,
             .help = "Address for the dashboard, API and metrics; requires the token from 'fedpool secret "
                     "token', and is not encrypted"},
+           // Keeps dead servers from accumulating without an operator. It is off because a removed server can rejoin
+           // only with an empty disk; turn it on if failed hardware is replaced anyway
+           // (journal/unattended-operation.md).
+           {.name = "--remove-servers-after",
+            .type = ValueType::kDuration,
+            .help = "Remove each server that has been down for this long and holds nothing, such as 24h; requires the "
+                    "cluster secret [default: never]"},
            {.name = "--peer-cache",
             .type = ValueType::kPath,
             .help = "File of server addresses for a start at which no --join address answers [default: in "

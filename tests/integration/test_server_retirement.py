@@ -114,3 +114,17 @@ def test_removal_does_not_trust_one_server_without_gossip(fleet: Fleet) -> None:
     assert fleet.cli.run_unchecked("server", "remove", name, timeout_s=180).returncode == 1
     assert_server_keeps_running(fleet, name)
     assert count_versions(handle) == {1: 8192}
+
+
+def test_gateway_removes_a_dead_server_once_it_holds_nothing(loopback_fleet: Fleet) -> None:
+    loopback_fleet.start_cluster(5, 1, capacity="64MiB")
+    loopback_fleet.create_volume("db", "16MiB")
+    loopback_fleet.add_gateway("operator", remove_servers_after="5s")
+    name = loopback_fleet.cli.run_json("pool", "show", "db")["members"][0]
+    loopback_fleet.kill_processes(name)
+    wait_until(
+        lambda: f"removed server {name}" in loopback_fleet.get_log_path("operator").read_text(), "the removal", 90
+    )
+    assert name not in [row["name"] for row in loopback_fleet.cli.run_json("server", "list")]
+    loopback_fleet.wait_for_healthy_pool("db")
+    loopback_fleet.stop_processes("operator")

@@ -117,7 +117,7 @@ def test_removal_does_not_trust_one_server_without_gossip(fleet: Fleet) -> None:
 
 
 def test_gateway_removes_a_dead_server_once_it_holds_nothing(loopback_fleet: Fleet) -> None:
-    loopback_fleet.start_cluster(5, 1, capacity="64MiB")
+    loopback_fleet.start_cluster(8, 1, capacity="64MiB")
     loopback_fleet.create_volume("db", "16MiB")
     loopback_fleet.add_gateway("operator", remove_servers_after="5s")
     name = loopback_fleet.cli.run_json("pool", "show", "db")["members"][0]

@@ -191,7 +191,8 @@ Reply get_pool(const ApiCall& call) { co_return make_response(co_await call.admi
 
 Reply create_pool(const ApiCall& call) {
   const Result<PoolCreation> creation = co_await call.admin.create_and_assess_pool(
-      call.names[0], make_target(get_target_change(call)),
+      call.names[0],
+      make_target(get_target_change(call), call.fields.contains("encrypt") && call.fields.at("encrypt") != 0),
       {.is_dry_run = call.is_dry_run, .requires_headroom = call.requires_headroom, .labels = call.labels});
   if (!creation.ok()) co_return creation.status();
   Json document = Json::object();
@@ -279,6 +280,20 @@ ExportName get_snapshot_name(const ApiCall& call) {
   return {.pool_name = call.names[0], .volume_name = call.names[1], .snapshot_name = call.names[2]};
 }
 
+Reply clone_volume(const ApiCall& call) {
+  const auto size_bytes =
+      call.fields.contains("size_bytes") ? std::optional(call.fields.at("size_bytes")) : std::nullopt;
+  const auto creation = co_await call.admin.clone_volume(get_snapshot_name(call), call.names[0], call.names[3],
+                                                         size_bytes, call.warning, get_volume_settings(call));
+  if (!creation.ok()) co_return creation.status();
+  co_return make_creation_response(creation->first);
+}
+
+Reply flatten_volume(const ApiCall& call) {
+  co_return make_response(
+      co_await call.admin.flatten_volume(call.names[0], call.names[1], /*waits=*/false, call.warning));
+}
+
 Reply list_snapshots(const ApiCall& call) {
   const std::string volume_name = call.names.size() > 1 ? call.names[1] : "";
   co_return make_response(co_await call.admin.list_snapshots(call.names[0], volume_name));
@@ -319,6 +334,12 @@ Reply issue_credential(const ApiCall& call) {
 
 Reply revoke_credential(const ApiCall& call) {
   co_return make_response(co_await call.admin.revoke_credential(call.names[0], call.names[1]));
+}
+
+template <bool kDestroysLeftovers>
+Reply audit_keys(const ApiCall& call) {
+  if (call.key_service == nullptr) co_return absl::FailedPreconditionError("this gateway has no --key-command");
+  co_return make_response(co_await call.admin.audit_keys(*call.key_service, kDestroysLeftovers));
 }
 
 Reply issue_gateway_credential(const ApiCall& call) {
@@ -394,7 +415,8 @@ std::span<const ApiRoute> get_api_routes() {
        "/api/v1/pools/{pool}",
        create_pool,
        {"capacity_bytes", "iops", "p99_ms"},
-       {"copies", "write_percent", "request_bytes", "snapshot_limit_bytes", "max_iops", "max_bandwidth", "labels"},
+       {"copies", "write_percent", "request_bytes", "snapshot_limit_bytes", "max_iops", "max_bandwidth", "labels",
+        "encrypt"},
        {"dry_run", "require_headroom"}},
       {"PATCH",
        "/api/v1/pools/{pool}",
@@ -431,9 +453,17 @@ std::span<const ApiRoute> get_api_routes() {
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}", delete_snapshot},
       {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/hold", set_snapshot_hold<true>},
       {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/hold", set_snapshot_hold<false>},
+      {"PUT",
+       "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/clones/{clone}",
+       clone_volume,
+       {},
+       {"size_bytes", "max_iops", "max_bandwidth", "labels", "exclusive"}},
+      {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/flatten", flatten_volume},
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},
       {"DELETE", "/api/v1/pools/{pool}/credentials/{label}", revoke_credential},
+      {"GET", "/api/v1/keys", audit_keys<false>},
+      {"POST", "/api/v1/keys/prune", audit_keys<true>},
       {"GET", "/api/v1/gateways", list_gateways},
       {"PUT", "/api/v1/gateways/{gateway}/credential", issue_gateway_credential},
       {"DELETE", "/api/v1/gateways/{gateway}/credential", revoke_gateway},

@@ -364,7 +364,7 @@ paths:
           in: query
           description: The volume can be restored for at least this many seconds. Without it, a retained volume is deleted for good.
           schema: {type: integer, minimum: 1, maximum: 315360000}
-      summary: Delete a volume and its snapshots. Refused while it is attached, or a snapshot is held.
+      summary: Delete a volume and its snapshots. Refused while it is attached, or a snapshot is held or has a clone.
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
@@ -467,6 +467,29 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/clones/{clone}:
+    parameters:
+      - {$ref: "#/components/parameters/pool"}
+      - {$ref: "#/components/parameters/volume"}
+      - {$ref: "#/components/parameters/snapshot"}
+      - {name: clone, in: path, required: true, description: Name of the new volume., schema: {type: string}}
+    put:
+      operationId: cloneVolume
+      summary: Create a volume with the contents of a snapshot, and by default its size. Copies no data.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/VolumeChange"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Creation"}
+        "201": {$ref: "#/components/responses/Creation"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/flatten:
+    parameters: [{$ref: "#/components/parameters/pool"}, {$ref: "#/components/parameters/volume"}]
+    put:
+      operationId: flattenVolume
+      summary: Start to copy what a clone reads from its source. The volume's source_state shows the end.
+      responses:
+        "204": {description: Started or complete.}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}/credentials:
     parameters: [{$ref: "#/components/parameters/pool"}]
     get:
@@ -492,6 +515,20 @@ paths:
       summary: Revoke a credential and disconnect its clients.
       responses:
         "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/keys:
+    get:
+      operationId: listKeys
+      summary: List the keys of this gateway's --key-command. Fails with 409 if it has none.
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/keys/prune:
+    post:
+      operationId: pruneKeys
+      summary: Destroy the keys of deleted volumes now, and list all keys.
+      responses:
+        "200": {$ref: "#/components/responses/Keys"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/gateways:
     get:
@@ -585,6 +622,20 @@ components:
     Age: {description: Whole seconds since the gateway asked the cluster for these values., schema: {type: integer}}
     Link: {description: "The next page, if there is one, with rel=next.", schema: {type: string}}
   responses:
+    Keys:
+      description: Success.
+      content:
+        application/json:
+          schema:
+            type: array
+            items:
+              type: object
+              required: [id, state, pool, reason]
+              properties:
+                id: {type: string, description: "The ID in the export name of the volume."}
+                state: {type: string, enum: [in_use, leftover, destroyed, unknown], description: "The volume of a leftover is deleted."}
+                pool: {type: string, nullable: true}
+                reason: {type: string, nullable: true, description: "Why the state is unknown, or a leftover was not destroyed."}
     DrainAssessment:
       description: The result of a dry run.
       content: {application/json: {schema: {$ref: "#/components/schemas/DrainAssessment"}}}
@@ -629,6 +680,7 @@ components:
           type: integer
           format: int64
           description: "At this use, expendable snapshots expire, or new ones are refused. Absent until it is set; the capacity is then the limit."
+        encrypt: {type: boolean, description: "Only for a new pool. Gateways then need --key-command. A response omits false."}
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
         labels: {$ref: "#/components/schemas/Labels"}
@@ -664,6 +716,8 @@ components:
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
         labels: {$ref: "#/components/schemas/Labels"}
+        source: {type: string, description: "Only for a clone, as is the next field: POOL/VOLUME@SNAPSHOT."}
+        source_state: {type: string, enum: [linked, flattening, flattened], description: "Until it is flattened, the clone needs the source and its shards."}
         exclusive: {type: boolean, description: "Only if true, as are the next two fields."}
         holder: {type: string, nullable: true, description: "The gateway that may write."}
         released_gateways: {type: array, items: {type: string}, description: "These may not become the holder."}

@@ -24,12 +24,15 @@ struct PeerState {
   bool is_late = false;
   // In the latest silence, no heartbeat has failed and the disk has not stalled, so the peer has missed no message.
   bool was_only_late = false;
+  bool is_refusing = false;   // Its host refuses connections at once, so no queue explains the silence.
   bool is_replaced = false;   // Another identity with the same name answers at its address or in its rack.
   bool is_disk_lost = false;  // That identity satisfies has_replaced_disk(). Implies is_replaced.
   bool is_removed = false;    // See Membership::is_removed().
   bool is_fenced = false;     // See Membership::is_fenced(). Implies !is_responsive.
   bool is_draining = false;
   bool has_undrained_grants = false;  // Implies is_draining.
+  // The running servers of its rack that share its host, including itself. Its change does not call listeners.
+  uint32_t host_server_count = 1;
 
   // Whether the peer is replaced without a grace period.
   [[nodiscard]] bool is_gone() const { return (is_removed && !is_responsive) || is_replaced; }

@@ -82,6 +82,17 @@ def test_sockets_follow_the_pools_and_never_serve_a_later_pool_of_the_name(fleet
     assert list_exports(socket_path) == [f"{pool_name}/disk"]
 
 
+def test_gateway_that_starts_without_a_directory_has_its_sockets(loopback_fleet: Fleet) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(3)
+    fleet.create_volume("acme", "4MiB", iops=300, copies=1)
+    [member] = fleet.wait_for_healthy_pool("acme")["members"]
+    fleet.kill_processes(*set(fleet.list_server_names()) - {member})
+    directory = fleet.directory / "pools"
+    fleet.add_gateway("host", nbd_socket_dir=directory)
+    wait_for_listener(directory / "acme.sock")
+
+
 def test_token_of_a_pool_permits_only_its_volumes_and_snapshots(fleet: Fleet) -> None:
     address = add_http_gateway(fleet, "api").address
     tenant = HttpClient(address, fleet.cli.run("secret", "token", "--pool", "acme").strip())

@@ -59,7 +59,8 @@ Task<> Manager::expire_retained_volumes() {
       elapsed += kTickInterval;
     } while (elapsed < min_remainder && !has_retention_change_);
     for (auto& entry : step_remainders) {
-      if ((entry.second -= elapsed) > 0s) continue;
+      entry.second -= elapsed;
+      if (entry.second > 0s) continue;
       const Status status =
           co_await commit_change([&] { return make_step_command(state, entry.first.first, entry.first.second); });
       if (!status.ok())

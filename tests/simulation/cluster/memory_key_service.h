@@ -27,6 +27,7 @@ struct MemoryKeyService final : encryption::KeyService {
   Task<Result<std::vector<std::string>>> list_key_ids() override {
     FEDPOOL_CO_RETURN_IF_ERROR(status);
     std::vector<std::string> key_ids;
+    key_ids.reserve(secrets.size());
     for (const auto& [key_id, secret] : secrets) key_ids.push_back(key_id);
     co_return key_ids;
   }

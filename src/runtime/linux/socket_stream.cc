@@ -21,10 +21,6 @@ constexpr size_t kMaxBuffersPerSend = 512;
 // TCP_CLOSE of <netinet/tcp.h>, whose tcp_info lacks tcpi_bytes_acked.
 constexpr uint8_t kTcpStateClosed = 7;
 constexpr Duration kSilenceTimeout = 1min;
-// Linux's TCP_DELACK_MIN, which no socket option raises.
-constexpr Duration kAcknowledgmentDelay = 40ms;
-// After a longer gap, the next request is unlikely to come in time, and a delayed ACK would only add a kernel timer.
-constexpr Duration kMaxFrequentRequestGap = 4 * kAcknowledgmentDelay;
 
 std::optional<tcp_info> get_tcp_info(int socket) {
   tcp_info info{};
@@ -45,7 +41,7 @@ void configure_tcp_socket(int socket) {
 }  // namespace
 
 SocketStream::SocketStream(EventLoop& loop, FileDescriptor socket, const SocketAddress& peer_address)
-    : loop_(loop),
+    : arena_(loop.get_receive_arena()),
       socket_(std::move(socket)),
       peer_address_(peer_address),
       watch_(loop, socket_.get(), [this](uint32_t events) { handle_events(events); }),
@@ -145,30 +141,14 @@ void SocketStream::handle_events(uint32_t events) {
 }
 
 void SocketStream::receive_input() {
-  ReceiveArena& arena = loop_.get_receive_arena();
-  const std::span<uint8_t> space = arena.reserve_space();
+  const std::span<uint8_t> space = arena_.reserve_space();
   const ssize_t byte_count = recv(socket_.get(), space.data(), space.size(), 0);
-  if (byte_count > 0) {
-    unanswered_input_time_ = loop_.get_time();
-    return handler_->handle_data(arena.commit_bytes(byte_count));
-  }
+  if (byte_count > 0) return handler_->handle_data(arena_.commit_bytes(byte_count));
   if (byte_count == 0) return report_close(send_error_);
   if (errno != EAGAIN) report_close(errno);
 }
 
-// Once a delayed ACK has left alone, Linux acknowledges each reply at once, until a send follows one within
-// kAcknowledgmentDelay. On a connection with frequent requests, the next request would often have carried that ACK.
-void SocketStream::maybe_delay_acknowledgments() {
-  const TimePoint input_time = std::exchange(unanswered_input_time_, TimePoint::min());
-  const TimePoint now = loop_.get_time();
-  if (input_time > now - kMaxFrequentRequestGap && input_time <= now - kAcknowledgmentDelay &&
-      peer_address_.get_family() != AF_UNIX) {
-    set_socket_option(socket_.get(), IPPROTO_TCP, TCP_QUICKACK, 0);
-  }
-}
-
 void SocketStream::send_output() {
-  maybe_delay_acknowledgments();
   if (produce_output_) {
     std::exchange(produce_output_, nullptr)();
     flush_.unlink();  // Its writes have scheduled another send.

@@ -38,11 +38,10 @@ class SocketStream final : public BatchingStream {
   void update_watch();
   void handle_events(uint32_t events);
   void receive_input();
-  void maybe_delay_acknowledgments();
   void send_output();
   void report_close(int error_number);
 
-  EventLoop& loop_;
+  ReceiveArena& arena_;
   FileDescriptor socket_;
   SocketAddress peer_address_;
   StreamHandler* handler_ = nullptr;  // Null before set_handler() and after handle_close().
@@ -51,7 +50,6 @@ class SocketStream final : public BatchingStream {
   bool is_reading_ = true;
   bool is_send_blocked_ = false;
   int send_error_ = 0;
-  TimePoint unanswered_input_time_ = TimePoint::min();  // Of the last input, unless a send has followed it.
   DescriptorWatch watch_;
   BatchedFlush flush_;
 };

@@ -1,5 +1,7 @@
 #include "runtime/linux/movable_stream.h"
 
+#include <atomic>
+
 #include "runtime/linux/socket_stream.h"
 
 namespace fedpool {
@@ -11,16 +13,19 @@ constexpr size_t kInputWindowBytes = 2 * kMiB;
 constexpr Duration kMinProgressInterval = 5ms;
 constexpr Duration kMaxProgressInterval = 100ms;
 constexpr Duration kProbeProgressDelay = 100us;
+// The buffers of one call stay allocated until the relay has sent them all.
+constexpr size_t kOutputBytesPerCall = 256 * kKiB;
 
 // A detached stream would lose a close that it has not yet reported.
 bool can_detach(const Stream& stream) { return stream.get_pending_write_bytes() == 0 && !stream.is_peer_closed(); }
 
 }  // namespace
 
-// Each member is used by one thread, and is null after that side's destruction.
 struct MovableStream::SharedState {
+  // Each of these is used by one thread, and is null after that side's destruction.
   MovableStream* owner;
   std::unique_ptr<Relay> relay;
+  std::atomic<size_t> sent_bytes = 0;  // The part of Queues::relay_bytes that the kernel has accepted.
 };
 
 // Serves the connection on the other thread.
@@ -34,17 +39,17 @@ class MovableStream::Relay final : private StreamHandler {
     stream_->set_handler(*this);
   }
 
-  void write_buffers(std::span<Buffer> foreign_buffers) {
-    for (Buffer& foreign : foreign_buffers) {
-      unreported_output_bytes_ += foreign.size();
-      stream_->write(channel_.borrow_buffer(std::move(foreign)));
-    }
+  void write_buffers(std::vector<Buffer>&& foreign_buffers) {
+    channel_.borrow_buffers(std::move(foreign_buffers), [this](Buffer data) {
+      output_bytes_ += data.size();
+      stream_->write(std::move(data));
+    });
     if (!progress_timer_.is_pending()) progress_timer_.start_after(progress_interval_);
   }
 
   // The owner counts the probe as one pending byte.
   void send_probe(ByteSpan next_bytes) {
-    ++unreported_output_bytes_;
+    ++output_bytes_;
     stream_->send_probe(next_bytes);
     progress_timer_.start_after(kProbeProgressDelay);
   }
@@ -70,10 +75,10 @@ class MovableStream::Relay final : private StreamHandler {
   // Polls, because a stream reports no partial progress, and no drain after its end.
   void report_progress() {
     progress_timer_.cancel();
-    const size_t sent_bytes = unreported_output_bytes_ - std::min(unreported_output_bytes_, get_pending_bytes());
-    unreported_output_bytes_ -= sent_bytes;
-    if (sent_bytes > 0) call_owner([sent_bytes](MovableStream& owner) { owner.record_sent_bytes(sent_bytes); });
-    progress_interval_ = sent_bytes > 0 ? kMinProgressInterval : std::min(2 * progress_interval_, kMaxProgressInterval);
+    const size_t sent_bytes = publish_sent_bytes();
+    const bool has_progress = std::exchange(reported_bytes_, sent_bytes) < sent_bytes;
+    if (has_progress) call_owner([](MovableStream& owner) { owner.maybe_report_drain(); });
+    progress_interval_ = has_progress ? kMinProgressInterval : std::min(2 * progress_interval_, kMaxProgressInterval);
     if (get_pending_bytes() > 0) return progress_timer_.start_after(progress_interval_);
     if (!std::exchange(is_moving_back_, false)) return;
     DetachedStream connection = can_detach(*stream_) ? std::exchange(stream_, nullptr)->detach_connection() : nullptr;
@@ -82,13 +87,22 @@ class MovableStream::Relay final : private StreamHandler {
 
   [[nodiscard]] size_t get_pending_bytes() const { return stream_->get_pending_write_bytes(); }
 
+  // Encryption adds pending bytes, which must not lower the result.
+  size_t publish_sent_bytes() {
+    const size_t sent_bytes = output_bytes_ - std::min(output_bytes_, get_pending_bytes());
+    return shared_->sent_bytes = std::max(shared_->sent_bytes.load(), sent_bytes);
+  }
+
+  void handle_drain() override { publish_sent_bytes(); }
+
   void handle_data(Buffer data) override {
     add_input_credit(-std::ssize(data));
-    channel_.send_call([shared = shared_, foreign = std::move(data)](ThreadChannel& channel) mutable {
-      Buffer borrowed = channel.borrow_buffer(std::move(foreign));
-      if (shared->owner == nullptr) return;
-      shared->owner->queues_->input.push(std::move(borrowed));
-      shared->owner->input_timer_.post();
+    channel_.send_call([shared = shared_, foreign = std::vector{std::move(data)}](ThreadChannel& channel) mutable {
+      channel.borrow_buffers(std::move(foreign), [&](Buffer borrowed) {
+        if (shared->owner == nullptr) return;
+        shared->owner->queues_->input.push(std::move(borrowed));
+        shared->owner->input_timer_.post();
+      });
     });
   }
 
@@ -103,7 +117,8 @@ class MovableStream::Relay final : private StreamHandler {
   std::shared_ptr<SharedState> shared_;
   std::unique_ptr<Stream> stream_;  // Null after it has moved back.
   int64_t input_credit_bytes_ = 0;
-  size_t unreported_output_bytes_ = 0;
+  size_t output_bytes_ = 0;
+  size_t reported_bytes_ = 0;  // SharedState::sent_bytes at the last report_progress().
   bool is_moving_back_ = false;
   Duration progress_interval_ = kMinProgressInterval;
   Timer progress_timer_;
@@ -187,7 +202,8 @@ void MovableStream::write_copy(ByteSpan data) {
 }
 
 size_t MovableStream::get_pending_write_bytes() const {
-  return stream_ ? stream_->get_pending_write_bytes() : queues_->output.size() + queues_->relay_bytes;
+  return stream_ ? stream_->get_pending_write_bytes()
+                 : queues_->output.size() + queues_->relay_bytes - shared_->sent_bytes;
 }
 
 // The relay keeps descriptor_ open until destroy_relay().
@@ -208,15 +224,22 @@ bool MovableStream::send_probe(ByteSpan next_bytes) {
 }
 
 void MovableStream::send_output() {
-  if (is_moving_back_ || queues_->output.empty()) return;
-  queues_->relay_bytes += queues_->output.size();
-  std::vector<Buffer> buffers(queues_->output.get_buffers().begin(), queues_->output.get_buffers().end());
-  queues_->output.clear();
-  call_relay([buffers = std::move(buffers)](Relay& relay) mutable { relay.write_buffers(buffers); });
+  ByteQueue& output = queues_->output;
+  while (!is_moving_back_ && !output.empty()) {
+    std::vector<Buffer> buffers;
+    buffers.reserve(std::min(output.get_buffers().size(), kOutputBytesPerCall / kKiB));
+    size_t byte_count = 0;
+    for (const Buffer& buffer : output.get_buffers()) {
+      byte_count += buffers.emplace_back(buffer).size();
+      if (byte_count >= kOutputBytesPerCall) break;
+    }
+    output.drop_bytes(byte_count);
+    queues_->relay_bytes += byte_count;
+    call_relay([buffers = std::move(buffers)](Relay& relay) mutable { relay.write_buffers(std::move(buffers)); });
+  }
 }
 
-void MovableStream::record_sent_bytes(size_t byte_count) {
-  queues_->relay_bytes -= byte_count;
+void MovableStream::maybe_report_drain() {
   if (handler_ != nullptr && get_pending_write_bytes() == 0) handler_->handle_drain();
 }
 

@@ -42,7 +42,7 @@ class MovableStream : public Stream, private StreamHandler {
   struct Queues {
     ByteQueue input;         // From the relay, for the handler.
     ByteQueue output;        // Not yet passed to the relay.
-    size_t relay_bytes = 0;  // Passed to the relay, and not reported as sent.
+    size_t relay_bytes = 0;  // All that were passed to the relay.
     size_t unreported_input_bytes = 0;
     std::optional<Status> close_status;  // Follows `input`.
   };
@@ -52,7 +52,7 @@ class MovableStream : public Stream, private StreamHandler {
   void send_output();
   void deliver_input();
   void update_reading();
-  void record_sent_bytes(size_t byte_count);
+  void maybe_report_drain();
   void finish_move_back(const DetachedStream& connection);
   void destroy_relay();
 

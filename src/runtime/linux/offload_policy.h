@@ -8,7 +8,7 @@
 
 namespace fedpool {
 
-// Decides whether an event loop uses I/O threads. It starts when large payloads saturate the loop, and continues while
+// Decides whether an event loop uses I/O threads. It starts when payloads saturate the loop, and continues while
 // the threads raise the payload rate of the whole process. They do not if the load falls, or if they only take cores or
 // memory bandwidth from the other loops.
 class OffloadPolicy {
@@ -17,9 +17,13 @@ class OffloadPolicy {
     TimePoint end_time;
     Duration duration;
     Duration wait_time;      // For which the loop had no work.
-    uint64_t loop_bytes;     // Of large payloads.
+    uint64_t loop_bytes;     // Of payloads.
     uint64_t process_bytes;  // The same for all loops.
   };
+
+  static bool is_saturating_rate(uint64_t byte_count, Duration duration) {
+    return static_cast<double>(byte_count) >= kMinSaturatedRate * to_seconds(duration);
+  }
 
   [[nodiscard]] bool should_offload() const { return required_rate_.has_value(); }
 
@@ -35,8 +39,8 @@ class OffloadPolicy {
 
   // Includes a client that sends one large request at a time, whose loop also waits for the servers.
   static constexpr double kMaxSaturatedWaitFraction = 0.4;
-  // Below this many bytes per second, large payloads are not the cause of the saturation.
-  static constexpr double kMinSaturatedRate = 256 * kMiB;
+  // Below this many bytes per second, payloads are not the cause of the saturation.
+  static constexpr double kMinSaturatedRate = 128 * kMiB;
   // A loop with a smaller share of the process's rate rarely achieves kMinGainFactor, and each attempt costs
   // throughput.
   static constexpr double kMinLoopShare = 0.4;
@@ -51,9 +55,9 @@ class OffloadPolicy {
   }
 
   static bool may_gain(const Interval& interval) {
-    const double loop_rate = compute_rate(interval.loop_bytes, interval.duration);
-    return interval.wait_time <= kMaxSaturatedWaitFraction * interval.duration && loop_rate >= kMinSaturatedRate &&
-           loop_rate >= kMinLoopShare * compute_rate(interval.process_bytes, interval.duration);
+    return interval.wait_time <= kMaxSaturatedWaitFraction * interval.duration &&
+           is_saturating_rate(interval.loop_bytes, interval.duration) &&
+           static_cast<double>(interval.loop_bytes) >= kMinLoopShare * static_cast<double>(interval.process_bytes);
   }
 
   void record_local_interval(const Interval& interval) {

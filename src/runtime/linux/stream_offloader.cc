@@ -9,12 +9,15 @@
 namespace fedpool {
 namespace {
 
-constexpr size_t kMinLargePayloadBytes = 32 * kKiB;
+// Each this many bytes, a loop reads the clock and updates the counter that it shares with the others.
+constexpr size_t kPublishedBytes = 256 * kKiB;
 // A payload is counted at one instant, so one whose transfer takes several intervals would distort the rate.
 constexpr size_t kMaxCountedPayloadBytes = kMiB;
 constexpr Duration kMeasurementInterval = 20ms;
-// A stream moves back this long after its last large payload.
+// A stream moves back this long after its last payload.
 constexpr Duration kMoveBackDelay = 400ms;
+// The measurement ends this long after the last high rate, so that sparse traffic runs no timer.
+constexpr Duration kMeasurementTimeout = 400ms;
 
 std::atomic<uint64_t> process_payload_bytes = 0;
 
@@ -54,12 +57,23 @@ std::unique_ptr<Stream> StreamOffloader::wrap_stream(std::unique_ptr<Stream> str
 }
 
 void StreamOffloader::record_payload(MeteredStream& stream, size_t byte_count) {
-  if (byte_count < kMinLargePayloadBytes && !FEDPOOL_TEST_SWITCH("random_offload")) return;
-  if (active_streams_.empty()) start_interval();
-  if (!std::exchange(stream.last_payload_time, interval_start_time_)) active_streams_.push_back(&stream);
+  if (byte_count == 0) return;
   byte_count = std::min(byte_count, kMaxCountedPayloadBytes);
+  unpublished_bytes_ += byte_count;
+  if (unpublished_bytes_ >= kPublishedBytes) publish_bytes();
+  if (!is_measuring_) return;
+  if (!std::exchange(stream.last_payload_time, interval_start_time_)) active_streams_.push_back(&stream);
   stream.interval_bytes += byte_count;
+}
+
+void StreamOffloader::publish_bytes() {
+  const uint64_t byte_count = std::exchange(unpublished_bytes_, 0);
   process_payload_bytes += byte_count;
+  const TimePoint now = loop_.get_time();
+  const Duration duration = now - std::exchange(publication_time_, now);
+  if (!OffloadPolicy::is_saturating_rate(byte_count, duration) && !FEDPOOL_TEST_SWITCH("random_offload")) return;
+  measurement_end_time_ = now + kMeasurementTimeout;
+  if (!std::exchange(is_measuring_, true)) start_interval();
 }
 
 void StreamOffloader::start_interval() {
@@ -75,11 +89,14 @@ void StreamOffloader::finish_interval() {
   const TimePoint now = loop_.get_time();
   policy_.record_interval({now, now - interval_start_time_, loop_.get_total_wait_time() - interval_start_wait_time_,
                            byte_count, process_payload_bytes - interval_start_process_bytes_});
+  is_measuring_ = now < measurement_end_time_;
+  if (!is_measuring_) policy_ = {};
   const bool should_offload =
       FEDPOOL_TEST_SWITCH("random_offload") ? loop_.get_random().draw_bool(0.7) : policy_.should_offload();
   std::ranges::sort(active_streams_, std::greater(), &MeteredStream::interval_bytes);
   for (MeteredStream* stream : active_streams_) {
-    if (stream->last_payload_time < interval_start_time_ - kMoveBackDelay) stream->last_payload_time.reset();
+    if (!is_measuring_ || stream->last_payload_time < interval_start_time_ - kMoveBackDelay)
+      stream->last_payload_time.reset();
     if (!should_offload || !stream->last_payload_time) {
       stream->move_back();
     } else if (stream->get_channel() == nullptr && stream->interval_bytes > 0) {
@@ -88,7 +105,7 @@ void StreamOffloader::finish_interval() {
   }
   for (MeteredStream* stream : active_streams_) stream->interval_bytes = 0;
   std::erase_if(active_streams_, [](const MeteredStream* stream) { return !stream->last_payload_time; });
-  if (!active_streams_.empty()) start_interval();
+  if (is_measuring_) start_interval();
 }
 
 void StreamOffloader::move_to_least_loaded_thread(MeteredStream& stream) {

@@ -11,12 +11,26 @@ static_assert(std::is_nothrow_move_constructible_v<Buffer>);
 
 }  // namespace
 
+struct ThreadChannel::BorrowedBuffers {
+  ~BorrowedBuffers() {
+    const std::shared_ptr<ThreadChannel> self = channel.lock();
+    if (!self) return;
+    self->batch_.returned_buffers.push_back(std::move(buffers));
+    if (!self->return_timer_.is_pending()) self->return_timer_.start_after(kMaxReturnDelay);
+  }
+
+  std::weak_ptr<ThreadChannel> channel;
+  std::vector<Buffer> buffers;
+};
+
 ThreadChannel::ThreadChannel(EventLoop& loop, Mailbox& inbox, Mailbox& outbox)
     : loop_(loop),
       outbox_(outbox),
-      flush_(loop, BatchedFlush::Phase::kNetwork, [this] { send_batch(); }),
-      return_timer_(loop, [this] { flush_.schedule(); }) {
-  tasks_.spawn(run_calls(inbox));
+      // The other thread then works while this one sends on its sockets.
+      flush_(loop, BatchedFlush::Phase::kDevice, [this] { send_batch(); }),
+      return_timer_(loop, [this] { flush_.schedule(); }),
+      inbox_watch_(loop, inbox.get_descriptor(), [this, &inbox](uint32_t) { run_calls(inbox); }) {
+  inbox_watch_.set_events(EPOLLIN);
 }
 
 void ThreadChannel::send_call(Call call) {
@@ -29,24 +43,16 @@ void ThreadChannel::send_batch() {
   outbox_.send_message(std::exchange(batch_, {}));
 }
 
-Buffer ThreadChannel::borrow_buffer(Buffer&& foreign) {
-  const std::span bytes(foreign.data(), foreign.size());
-  return Buffer::wrap_memory(bytes, [weak_self = weak_from_this(), foreign = std::move(foreign)]() mutable {
-    if (const auto self = weak_self.lock()) self->return_buffer(std::move(foreign));
-  });
+void ThreadChannel::borrow_buffers(std::vector<Buffer>&& foreign_buffers, absl::FunctionRef<void(Buffer)> consume) {
+  const auto borrowed = std::make_shared<BorrowedBuffers>(weak_from_this(), std::move(foreign_buffers));
+  for (Buffer& foreign : borrowed->buffers)
+    consume(Buffer::wrap_memory({foreign.data(), foreign.size()}, [borrowed] {}));
 }
 
-void ThreadChannel::return_buffer(Buffer&& foreign) {
-  batch_.returned_buffers.push_back(std::move(foreign));
-  if (!return_timer_.is_pending()) return_timer_.start_after(kMaxReturnDelay);
-}
-
-Task<> ThreadChannel::run_calls(Mailbox& inbox) {
-  while (true) {
-    for (Batch& batch : co_await inbox.receive_messages(loop_)) {
-      batch.returned_buffers.clear();
-      for (Call& call : batch.calls) call(*this);
-    }
+void ThreadChannel::run_calls(Mailbox& inbox) {
+  for (Batch& batch : inbox.take_messages()) {
+    batch.returned_buffers.clear();
+    for (Call& call : batch.calls) call(*this);
   }
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <absl/functional/function_ref.h>
 
 #include <memory>
 #include <vector>
 
-#include "base/task_scope.h"
 #include "runtime/linux/event_loop.h"
 #include "runtime/thread_mailbox.h"
 
@@ -20,7 +20,7 @@ class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
 
   struct Batch {
     std::vector<Call> calls;
-    std::vector<Buffer> returned_buffers;
+    std::vector<std::vector<Buffer>> returned_buffers;
   };
 
   using Mailbox = ThreadMailbox<Batch>;
@@ -30,23 +30,25 @@ class ThreadChannel : public std::enable_shared_from_this<ThreadChannel> {
 
   EventLoop& get_loop() { return loop_; }
   // Runs `call` on the other thread, after the earlier calls. The calls of one loop iteration share a wake-up.
-  // `call` must pass each Buffer that it captures to borrow_buffer().
+  // `call` must pass each Buffer that it captures to borrow_buffers().
   void send_call(Call call);
   // Sends the queued calls without waiting for the end of the loop iteration.
   void send_batch();
-  // Returns a buffer for this thread that shares the memory of `foreign`, a buffer of the other thread.
-  Buffer borrow_buffer(Buffer&& foreign);
+  // Calls `consume` with a buffer for this thread that shares the memory of each of `foreign_buffers`, which belong to
+  // the other thread. They return to it together.
+  void borrow_buffers(std::vector<Buffer>&& foreign_buffers, absl::FunctionRef<void(Buffer)> consume);
 
  private:
-  Task<> run_calls(Mailbox& inbox);
-  void return_buffer(Buffer&& foreign);
+  struct BorrowedBuffers;
+
+  void run_calls(Mailbox& inbox);
 
   EventLoop& loop_;
   Mailbox& outbox_;
   Batch batch_;
   BatchedFlush flush_;
   Timer return_timer_;
-  TaskScope tasks_;
+  DescriptorWatch inbox_watch_;
 };
 
 }  // namespace fedpool

@@ -16,7 +16,7 @@ class OffloadPolicy {
   struct Interval {
     TimePoint end_time;
     Duration duration;
-    Duration wait_time;      // For which the loop had no work.
+    Duration wait_time;      // For which the loop had no work, or no processor.
     uint64_t loop_bytes;     // Of payloads.
     uint64_t process_bytes;  // The same for all loops.
   };
@@ -37,7 +37,8 @@ class OffloadPolicy {
     uint64_t process_bytes;
   };
 
-  // Includes a client that sends one large request at a time, whose loop also waits for the servers.
+  // Includes a client that sends one large request at a time, whose loop also waits for the servers. Excludes a host
+  // without free cores, where further threads would only take time from other processes.
   static constexpr double kMaxSaturatedWaitFraction = 0.4;
   // Below this many bytes per second, payloads are not the cause of the saturation.
   static constexpr double kMinSaturatedRate = 128 * kMiB;

@@ -12,13 +12,13 @@ constexpr Duration kWindow = 1min;
 constexpr Duration kMaxUnsampledTime = 500us;
 constexpr int kMaxUnsampledStepCount = 128;
 
+}  // namespace
+
 Duration read_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
-
-}  // namespace
 
 void StepMeter::record_step(TimePoint start_time, TimePoint end_time) {
   if (!sampled_cpu_time_) {

@@ -4,6 +4,8 @@
 
 namespace fedpool {
 
+Duration read_thread_cpu_time();
+
 // Finds the longest recent steps of one event loop. A step is the work between two waits for input.
 class StepMeter {
  public:

@@ -79,6 +79,7 @@ void StreamOffloader::publish_bytes() {
 void StreamOffloader::start_interval() {
   interval_start_time_ = loop_.get_time();
   interval_start_wait_time_ = loop_.get_total_wait_time();
+  interval_start_cpu_time_ = read_thread_cpu_time();
   interval_start_process_bytes_ = process_payload_bytes;
   interval_timer_.start_after(kMeasurementInterval);
 }
@@ -87,8 +88,10 @@ void StreamOffloader::finish_interval() {
   uint64_t byte_count = 0;
   for (const MeteredStream* stream : active_streams_) byte_count += stream->interval_bytes;
   const TimePoint now = loop_.get_time();
-  policy_.record_interval({now, now - interval_start_time_, loop_.get_total_wait_time() - interval_start_wait_time_,
-                           byte_count, process_payload_bytes - interval_start_process_bytes_});
+  const Duration duration = now - interval_start_time_;
+  const Duration wait_time = std::max(loop_.get_total_wait_time() - interval_start_wait_time_,
+                                      duration - (read_thread_cpu_time() - interval_start_cpu_time_));
+  policy_.record_interval({now, duration, wait_time, byte_count, process_payload_bytes - interval_start_process_bytes_});
   is_measuring_ = now < measurement_end_time_;
   if (!is_measuring_) policy_ = {};
   const bool should_offload =

@@ -38,6 +38,7 @@ class StreamOffloader {
   TimePoint measurement_end_time_;
   TimePoint interval_start_time_;
   Duration interval_start_wait_time_{};
+  Duration interval_start_cpu_time_{};
   uint64_t interval_start_process_bytes_ = 0;
   Timer interval_timer_;
   BatchedFlush interval_flush_;

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 
 #include "base/serial_client_detector.h"
+#include "base/throttle.h"
 #include "base/token_bucket.h"
 #include "base/units.h"
+#include "runtime/linux/host_load.h"
 
 namespace fedpool {
 
@@ -13,7 +16,8 @@ namespace fedpool {
 // a sixth of `max_duration`, so sparse traffic costs nothing. It never polls while another thread competes for the CPU.
 class PollingPolicy {
  public:
-  explicit PollingPolicy(Duration max_duration) : max_duration_(max_duration) {}
+  explicit PollingPolicy(Duration max_duration, std::function<double()> read_load = read_host_load)
+      : max_duration_(max_duration), read_load_(std::move(read_load)) {}
 
   // Call whenever the loop could sleep. The first call after record_input() starts a wait.
   bool should_poll(TimePoint now) {
@@ -26,8 +30,11 @@ class PollingPolicy {
   void request_polling(TimePoint deadline) { requested_deadline_ = deadline; }
   [[nodiscard]] bool is_requested(TimePoint now) const { return now < requested_deadline_; }
   // The members of a large pool each get few of a serial client's requests, so only a bounded number of servers poll.
+  // Those of one host share kMaxHostLoad, because each counts the others among its running threads.
   void record_polled_request(TimePoint now) {
-    if (max_duration_ > 0s && polled_requests_.record_request(now, false)) request_polling(now + kSerialPollDuration);
+    if (max_duration_ == 0s || !polled_requests_.record_request(now, false)) return;
+    if (load_check_.try_acquire(now)) has_spare_core_ = read_load_() <= kMaxHostLoad;
+    if (has_spare_core_) request_polling(now + kSerialPollDuration);
   }
   // While a device has operations in flight, it sets the pace, and polling would only take CPU time.
   void set_device_busy(bool is_busy) { is_device_busy_ = is_busy; }
@@ -57,8 +64,13 @@ class PollingPolicy {
   static constexpr Duration kMinPreemptionTime = 500us;
   static constexpr Duration kMaxPreemptionTime = 20ms;
   static constexpr double kMaxPreemptedFraction = 0.005;
+  // Above this, a polling thread probably shares a physical core with one that has work.
+  static constexpr double kMaxHostLoad = 0.5;
 
   Duration max_duration_;
+  std::function<double()> read_load_;
+  Throttle load_check_{50ms};
+  bool has_spare_core_ = false;
   Duration mean_wait_ = kMaxWaitFactor * max_duration_;
   std::optional<TimePoint> wait_start_time_;
   Duration total_wait_time_{};  // Of the finished waits.

@@ -91,7 +91,8 @@ void StreamOffloader::finish_interval() {
   const Duration duration = now - interval_start_time_;
   const Duration wait_time = std::max(loop_.get_total_wait_time() - interval_start_wait_time_,
                                       duration - (read_thread_cpu_time() - interval_start_cpu_time_));
-  policy_.record_interval({now, duration, wait_time, byte_count, process_payload_bytes - interval_start_process_bytes_});
+  policy_.record_interval(
+      {now, duration, wait_time, byte_count, process_payload_bytes - interval_start_process_bytes_});
   is_measuring_ = now < measurement_end_time_;
   if (!is_measuring_) policy_ = {};
   const bool should_offload =

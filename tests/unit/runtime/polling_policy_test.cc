@@ -43,7 +43,7 @@ TEST_F(PollingPolicyTest, PollsOnRequestUntilTheDeadline) {
 
 TEST_F(PollingPolicyTest, PollsForFrequentPolledRequestsUnlessDisabled) {
   for (const Duration max_duration : {0us, 300us}) {
-    policy = PollingPolicy(max_duration);
+    policy = PollingPolicy(max_duration, [] { return 0; });
     policy.set_device_busy(true);
     for (const Duration interval : {800us, 1200us}) {
       for (int count = 0; count < 100; ++count) policy.record_polled_request(now += interval);
@@ -52,6 +52,29 @@ TEST_F(PollingPolicyTest, PollsForFrequentPolledRequestsUnlessDisabled) {
     }
   }
 }
+
+TEST_F(PollingPolicyTest, ServersOfOneHostPollOnAtMostHalfOfItsProcessors) {
+  constexpr int kServerCount = 12;
+  std::vector<PollingPolicy> servers;
+  size_t current_index = 0;
+  int processor_count = 0;
+  const auto count_polling = [&] {
+    return std::ranges::count_if(servers, [&](const PollingPolicy& server) { return server.is_requested(now); });
+  };
+  const auto read_load = [&] {
+    return static_cast<double>(count_polling() + (servers[current_index].is_requested(now) ? 0 : 1)) / processor_count;
+  };
+  servers.resize(kServerCount, PollingPolicy(300us, read_load));
+  for (const int count : {8, 32, 16}) {
+    processor_count = count;
+    for (const TimePoint end_time = now + 1s; now < end_time; current_index = (current_index + 1) % kServerCount)
+      servers[current_index].record_polled_request(now += 50us);
+    EXPECT_LE(count_polling(), processor_count / 2);
+    EXPECT_GE(count_polling(), std::min(kServerCount, processor_count / 2));
+  }
+}
+
+TEST(HostLoad, CountsTheCallingThread) { EXPECT_GT(read_host_load(), 0); }
 
 TEST_F(PollingPolicyTest, IgnoresARequestAfterALongYield) {
   policy.record_yield(now, now + 20ms);

@@ -262,7 +262,7 @@ Command make_gateway_run_command() {
                 .max_count = 256},
                {.name = "--io-threads",
                 .type = ValueType::kCount,
-                .help = "Further threads that send, receive and encrypt for each of those while large requests "
+                .help = "Further threads that send, receive and encrypt for each of those while requests "
                         "saturate it [default: a quarter of the cores, up to 4]",
                 .max_count = 16,
                 .allows_zero = true},

@@ -18,7 +18,7 @@ class Runtime : public Scheduler {
   virtual void fill_secure_random(std::span<uint8_t> output) = 0;
   // For display only: it may jump in either direction.
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
-  // Returns an equivalent stream whose system calls and encryption may run on another thread while its large payloads
+  // Returns an equivalent stream whose system calls and encryption may run on another thread while its payloads
   // saturate this one. The caller must set its handler before returning to the event loop.
   virtual std::unique_ptr<Stream> allow_offload(std::unique_ptr<Stream> stream) { return stream; }
   // Returns the memory with this key for exclusive use, or nullptr if it is in use or the host provides none.

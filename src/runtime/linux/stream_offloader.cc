@@ -60,7 +60,7 @@ void StreamOffloader::record_payload(MeteredStream& stream, size_t byte_count) {
   if (byte_count == 0) return;
   byte_count = std::min(byte_count, kMaxCountedPayloadBytes);
   unpublished_bytes_ += byte_count;
-  if (unpublished_bytes_ >= kPublishedBytes) publish_bytes();
+  if (unpublished_bytes_ >= kPublishedBytes || FEDPOOL_TEST_SWITCH("random_offload")) publish_bytes();
   if (!is_measuring_) return;
   if (!std::exchange(stream.last_payload_time, interval_start_time_)) active_streams_.push_back(&stream);
   stream.interval_bytes += byte_count;

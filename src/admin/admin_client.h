@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "admin/api_tokens.h"
 #include "admin/server_resolver.h"
 #include "admin/slo_report.h"
 #include "base/export_name.h"
@@ -39,6 +41,7 @@ struct VolumeInfo {
   uint64_t max_bandwidth = 0;
   pool::LabelList labels;
   std::optional<proto::ExclusiveState> exclusive;
+  std::optional<proto::VolumeRetention> retention;
 
   // By pool name and volume name.
   bool operator<(const VolumeInfo& other) const {
@@ -50,10 +53,15 @@ struct VolumeInfo {
 VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
   const ExportName name{pool.name(), volume.name(),
                         make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()})};
-  return {pool.name(),         volume.name(),
-          volume.size_bytes(), name.to_string(),
-          volume.max_iops(),   volume.max_bandwidth(),
-          volume.labels(),     volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt};
+  return {pool.name(),
+          volume.name(),
+          volume.size_bytes(),
+          name.to_string(),
+          volume.max_iops(),
+          volume.max_bandwidth(),
+          volume.labels(),
+          volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt,
+          volume.has_retention() ? std::optional(volume.retention()) : std::nullopt};
 }
 
 struct VolumeUsage {
@@ -152,6 +160,10 @@ class AdminClient {
   // `runtime` and `endpoint` must outlive the client. `join_addresses` may contain dead and silent addresses.
   AdminClient(Runtime& runtime, rpc::Endpoint& endpoint, const std::vector<Address>& join_addresses);
 
+  // Returns a client for which no name refers to a pool other than `pool`: such lookups fail with kPermissionDenied.
+  // It shares the caches of this client.
+  [[nodiscard]] AdminClient make_pool_client(PoolScope pool) const;
+
   Task<Result<directory::InitResult>> initialize_cluster();
   // Returns the plan of `cluster recover`, for all pools if `pool_name` is empty. With `plan_id`, it executes that
   // plan. See admin/cluster_recovery.h.
@@ -210,6 +222,7 @@ class AdminClient {
   // Deletes the volumes too. Unless `is_forced`, fails with kFailedPrecondition while one is attached, as
   // delete_volume() does.
   Task<Status> delete_pool(std::string pool_name, bool is_forced = false, std::string* warning = nullptr);
+  Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   // These two report the last known values of a pool whose manager is silent.
   Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
   Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull);
@@ -223,7 +236,7 @@ class AdminClient {
   // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size or limit.
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
                                             std::string* warning = nullptr, proto::VolumeSettings settings = {});
-  // In the next five methods, `volume_name` may end with "/ID", as an ExportName does.
+  // In the next seven methods, `volume_name` may end with "/ID", as an ExportName does.
   // See proto::ReleaseVolumeRequest.
   Task<Status> release_volume(std::string pool_name, std::string volume_name, std::string gateway_name,
                               bool is_cancelled = false, std::string* warning = nullptr);
@@ -231,8 +244,10 @@ class AdminClient {
                           std::string* warning = nullptr);
   Task<Status> resize_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
                              std::string* warning = nullptr);
+  // With `retention`, the volume can be restored for that long. Without, a retained volume is deleted for good.
   Task<Status> delete_volume(std::string pool_name, std::string volume_name, bool is_forced = false,
-                             std::string* warning = nullptr);
+                             std::string* warning = nullptr, std::optional<Duration> retention = std::nullopt);
+  Task<Status> restore_volume(std::string pool_name, std::string volume_name, std::string* warning = nullptr);
   Task<Result<VolumeDetails>> get_volume_details(std::string pool_name, std::string volume_name);
   Task<Result<VolumeInfo>> get_volume(std::string pool_name, std::string volume_name);
   Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);
@@ -268,6 +283,17 @@ class AdminClient {
  private:
   static constexpr Duration kServerTimeout = 5s;
 
+  struct Clients {
+    Clients(Runtime& runtime, rpc::Endpoint& endpoint, const std::vector<Address>& join_addresses)
+        : fleet(runtime, endpoint, join_addresses),
+          directory(runtime, endpoint, join_addresses),
+          resolver(runtime, endpoint, fleet, directory) {}
+
+    membership::FleetClient fleet;
+    directory::DirectoryClient directory;
+    ServerResolver resolver;
+  };
+
   template <typename Request>
   Task<Result<typename Request::Response>> call_manager(std::string pool_name, Request request,
                                                         std::string* warning = nullptr);
@@ -282,7 +308,9 @@ class AdminClient {
   // Fails with kAlreadyExists if one of them has another value.
   Task<Status> add_pool_labels(std::string pool_name, pool::LabelList labels);
   Task<Status> send_confirmations(std::vector<proto::ServerRef> servers, bool skips_recovered_disks);
-  Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
+  Task<Result<proto::PoolRef>> find_any_pool(std::string pool_name);
+  // `pool_id` is absent before the lookup of `pool_name`.
+  [[nodiscard]] Status check_scope(const std::string& pool_name, std::optional<uint64_t> pool_id = std::nullopt) const;
   Task<Result<std::vector<proto::PoolStatus>>> fetch_pools(PoolDetail detail,
                                                            Task<Result<std::vector<proto::PoolRef>>> listing);
   // Fails with kNotFound also while the directory still lists a pool that is being deleted.
@@ -304,9 +332,11 @@ class AdminClient {
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
   std::vector<Address> join_addresses_;
-  membership::FleetClient fleet_;
-  directory::DirectoryClient directory_;
-  ServerResolver resolver_;
+  std::shared_ptr<Clients> clients_;
+  membership::FleetClient& fleet_ = clients_->fleet;
+  directory::DirectoryClient& directory_ = clients_->directory;
+  ServerResolver& resolver_ = clients_->resolver;
+  std::optional<PoolScope> scope_;
 };
 
 }  // namespace fedpool::admin

@@ -24,18 +24,19 @@ class PollingPolicy {
     if (!wait_start_time_) wait_start_time_ = now;
     const bool is_dense =
         !is_device_busy_ && mean_wait_ < max_duration_ / kMeanWaitDivisor && now - *wait_start_time_ < max_duration_;
-    return (is_dense || is_requested(now)) && preemption_seconds_.get_balance(now) > 0;
+    const bool awaits_thread = is_pipelined_ && now - *wait_start_time_ < kPipelinePollDuration && has_spare_core(now);
+    return (is_dense || awaits_thread || is_requested(now)) && preemption_seconds_.get_balance(now) > 0;
   }
 
   void request_polling(TimePoint deadline) { requested_deadline_ = deadline; }
   [[nodiscard]] bool is_requested(TimePoint now) const { return now < requested_deadline_; }
   // The members of a large pool each get few of a serial client's requests, so only a bounded number of servers poll.
-  // Those of one host share kMaxHostLoad, because each counts the others among its running threads.
   void record_polled_request(TimePoint now) {
-    if (max_duration_ == 0s || !polled_requests_.record_request(now, false)) return;
-    if (load_check_.try_acquire(now)) has_spare_core_ = read_load_() <= kMaxHostLoad;
-    if (has_spare_core_) request_polling(now + kSerialPollDuration);
+    if (max_duration_ > 0s && polled_requests_.record_request(now, false) && has_spare_core(now))
+      request_polling(now + kSerialPollDuration);
   }
+  // Set while a saturating load passes through several threads, whose wake-ups would otherwise limit its rate.
+  void set_pipelined(bool is_pipelined) { is_pipelined_ = is_pipelined; }
   // While a device has operations in flight, it sets the pace, and polling would only take CPU time.
   void set_device_busy(bool is_busy) { is_device_busy_ = is_busy; }
 
@@ -57,10 +58,17 @@ class PollingPolicy {
   }
 
  private:
+  // The loops of one host share kMaxHostLoad, because each counts those that poll among the running threads.
+  bool has_spare_core(TimePoint now) {
+    if (load_check_.try_acquire(now)) has_spare_core_ = read_load_() <= kMaxHostLoad;
+    return has_spare_core_;
+  }
+
   static constexpr int kAveragedWaitCount = 64;
   static constexpr int kMeanWaitDivisor = 6;
   static constexpr int kMaxWaitFactor = 8;
   static constexpr Duration kSerialPollDuration = 2ms;
+  static constexpr Duration kPipelinePollDuration = 500us;
   static constexpr Duration kMinPreemptionTime = 500us;
   static constexpr Duration kMaxPreemptionTime = 20ms;
   static constexpr double kMaxPreemptedFraction = 0.005;
@@ -77,6 +85,7 @@ class PollingPolicy {
   TimePoint requested_deadline_ = TimePoint::min();
   SerialClientDetector polled_requests_{kSerialPollDuration / 2};
   bool is_device_busy_ = false;
+  bool is_pipelined_ = false;
   TokenBucket preemption_seconds_{kMaxPreemptedFraction, to_seconds(10ms)};
 };
 

@@ -74,6 +74,16 @@ TEST_F(PollingPolicyTest, ServersOfOneHostPollOnAtMostHalfOfItsProcessors) {
   }
 }
 
+TEST_F(PollingPolicyTest, PipelinedLoopPollsBrieflyAndOnlyOnASpareCore) {
+  for (const double load : {0.5, 0.6}) {
+    policy = PollingPolicy(0us, [load] { return load; });
+    EXPECT_FALSE(policy.should_poll(now));
+    policy.set_pipelined(true);
+    EXPECT_EQ(policy.should_poll(now += 499us), load == 0.5);
+    EXPECT_FALSE(policy.should_poll(now += 1us));
+  }
+}
+
 TEST(HostLoad, CountsTheCallingThread) { EXPECT_GT(read_host_load(), 0); }
 
 TEST_F(PollingPolicyTest, IgnoresARequestAfterALongYield) {

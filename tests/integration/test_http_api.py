@@ -91,6 +91,21 @@ def run_server_with_host(cluster: LocalCluster, host: str) -> Iterator[subproces
                 server.kill()
 
 
+def check_clone_operations(api: ApiClient, snapshot_path: str) -> None:
+    path = "pools/db/volumes/copy"
+    api.send_request("PUT", f"{snapshot_path}/clones/copy", {"size_bytes": 4096}, expected_status=400)
+    api.send_request("PUT", f"{snapshot_path}/clones/copy", {"max_iops": 50}, expected_status=201)
+    api.send_request("PUT", f"{snapshot_path}/clones/copy", expected_status=200)
+    api.send_request("PUT", f"{snapshot_path}/clones/disk", expected_status=409)
+    clone = api.send_request("GET", path)
+    assert (clone["source"], clone["source_state"], clone["max_iops"]) == ("db/disk@first", "linked", 50)
+    api.send_request("DELETE", snapshot_path, expected_status=409)
+    api.send_request("PUT", "pools/db/volumes/disk/flatten", expected_status=409)
+    api.send_request("PUT", f"{path}/flatten", expected_status=204)
+    wait_until(lambda: api.send_request("GET", path)["source_state"] == "flattened", "the end of the flattening")
+    api.send_request("DELETE", path, expected_status=204)
+
+
 def check_snapshot_operations(api: ApiClient) -> None:
     """Requires the volume db/disk."""
     path = "pools/db/volumes/disk/snapshots/first"
@@ -102,6 +117,7 @@ def check_snapshot_operations(api: ApiClient) -> None:
     assert api.send_request("GET", path) == snapshot | {"is_held": True}
     api.send_request("DELETE", path, expected_status=409)
     api.send_request("DELETE", f"{path}/hold", expected_status=204)
+    check_clone_operations(api, path)
     api.send_request("DELETE", path, expected_status=204)
     api.send_request("DELETE", path, expected_status=404)
 
@@ -137,6 +153,25 @@ def check_retention_operations(api: ApiClient) -> None:
     assert api.send_request("GET", path)["retention"]["remaining_s"] == 3600
     api.send_request("POST", f"{path}/restore", expected_status=204)
     assert "retention" not in api.send_request("GET", path)
+
+
+def check_key_operations(api: ApiClient, cluster: LocalCluster) -> None:
+    api.send_request("GET", "keys", expected_status=409)
+    api.send_request("PUT", "pools/secret", TARGET | {"encrypt": 1}, expected_status=400)
+    api.send_request("PUT", "pools/secret", TARGET | {"encrypt": True}, expected_status=201)
+    assert api.send_request("GET", "pools/secret")["target"]["encrypt"] is True
+    api.send_request("PATCH", "pools/secret", {"encrypt": False}, expected_status=400)
+    api.send_request("DELETE", "pools/secret", expected_status=204)
+    with reserve_ports(1) as port, ExitStack() as stack:
+        log_path = cluster.directory / "keys.log"
+        # The program `echo` lists one key, whose ID is "list".
+        flags = [f"--http-listen=127.0.0.1:{port}", "--key-command=/bin/echo"]
+        stack.callback(stack.enter_context(cluster.cli.start_process(log_path, "gateway", "run", *flags)).kill)
+        wait_until(lambda: "serving the dashboard" in log_path.read_text(), "the gateway")
+        stack.callback(setattr, api, "connection", api.connection)
+        api.connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
+        assert [(key["id"], key["state"]) for key in api.send_request("GET", "keys")] == [("list", "unknown")]
+        assert api.send_request("POST", "keys/prune") == api.send_request("GET", "keys")
 
 
 def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> None:
@@ -192,6 +227,7 @@ def test_every_documented_operation(api: ApiClient, cluster: LocalCluster) -> No
     check_snapshot_operations(api)
     check_exclusive_operations(api)
     check_retention_operations(api)
+    check_key_operations(api, cluster)
     api.send_request("DELETE", "pools/db/volumes/disk", expected_status=204)
     assert api.send_request("PATCH", "pools/db?dry_run=true", {"iops": 500, "labels": {"a": "1"}})["iops"] == 500
     api.send_request("PATCH", "pools/db?dry_run=true", {"copies": 5}, expected_status=409)

@@ -54,12 +54,6 @@ int64_t find_disappearance_time(const std::vector<HistoryOperation>& history, co
   return time;
 }
 
-bool has_sector_value(const StoredWrite& write, uint64_t block, uint64_t sector_in_block, uint64_t value) {
-  if (!write.blocks.overlaps({block, block + 1})) return false;
-  if (write.sector_values.empty()) return value == 0;
-  return write.sector_values[(block - write.blocks.begin) * kSectorsPerBlock + sector_in_block] == value;
-}
-
 class DirectConnection final : public BlockConnection {
  public:
   DirectConnection(client::Volume& volume, const client::RequestOrigin& origin) : volume_(volume), origin_(origin) {}
@@ -118,7 +112,25 @@ CheckedVolume::CheckedVolume(RunContext& context, PoolId pool_id, const std::str
       pool_id_(pool_id),
       layout_(*std::ranges::find(context.control_plane.get_layouts().at(pool_id).volumes(), volume_name,
                                  &proto::VolumeLayout::name)),
-      map_(client::VolumeMap::create(layout_).value()) {}
+      map_(client::VolumeMap::create(layout_).value()) {
+  if (!layout_.has_key_check()) return;
+  // The first attachment creates the key.
+  SimulatedGateway& gateway = context.choose_gateway();
+  std::ignore = context.cluster.run_task(gateway.get_open_volume(context.pools.at(pool_id).name, volume_name)).value();
+  const std::string key_id = make_unique_volume_id(pool_id, VolumeId{layout_.volume_id()});
+  cipher_.emplace(key_id, context.cluster.get_keys().secrets.at(key_id));
+}
+
+bool CheckedVolume::has_sector_value(const StoredWrite& write, uint32_t shard_index, uint64_t block,
+                                     uint64_t sector_in_block, uint64_t value) const {
+  if (!write.blocks.overlaps({block, block + 1})) return false;
+  if (write.sector_values.empty()) return value == 0;
+  const uint64_t index = block - write.blocks.begin;
+  if (!cipher_) return write.sector_values[index * kSectorsPerBlock + sector_in_block] == value;
+  const Buffer data =
+      cipher_->decrypt_blocks(shard_index, block, write.ciphertext.get_slice(index * kBlockBytes, kBlockBytes));
+  return SectorCodec::peek_value(data.data() + context_.codec.get_offset(sector_in_block)) == value;
+}
 
 Task<Status> CheckedVolume::run_request(SimulatedGateway& gateway, TenantRequest request) {
   const auto volume = co_await gateway.get_open_volume(context_.pools.at(pool_id_).name, get_name());
@@ -149,6 +161,14 @@ TimePoint CheckedVolume::get_start_time(uint64_t value) const {
   FEDPOOL_CHECK(value < start_times_.size(), "malformed data: no request has written value={} to {}", value,
                 get_name());
   return start_times_[value];
+}
+
+void CheckedVolume::inherit_last_read(const CheckedVolume& source) {
+  start_times_ = source.start_times_;
+  HistoryOperation contents = source.history_.back();
+  contents.kind = Kind::kWrite;
+  contents.client = "source";
+  history_ = split_at_blocks({&contents, 1});
 }
 
 ConnectionRecord& CheckedVolume::add_connection(ConnectionRecord record) {
@@ -297,9 +317,10 @@ bool CheckedVolume::was_block_stored(uint64_t block, int64_t time) const {
   return false;
 }
 
-// A gateway stores no tombstone for a block that no member has.
+// A gateway stores no tombstone for a block that no member has, except in a clone.
 bool CheckedVolume::is_zeroing_of_empty_block(const HistoryOperation& write, uint64_t sector) const {
   const uint64_t first_sector = sector - sector % kSectorsPerBlock;
+  if (layout_.has_source()) return false;
   if (write.values.front() != 0 || was_block_stored(sector / kSectorsPerBlock, write.start_time)) return false;
   return std::ranges::none_of(history_, [&](const HistoryOperation& other) {
     return other.kind == Kind::kWrite && other.values.front() != 0 && other.end_time <= write.start_time &&
@@ -423,7 +444,7 @@ CheckedVolume::Holders CheckedVolume::find_holders(const HistoryOperation& write
     for (auto stored = writes.rbegin();
          stored != writes.rend() && to_history_time(stored->completion_time) >= write.start_time; ++stored) {
       if (stored->completion_time > time || stored->object_id.volume_id != VolumeId{layout_.volume_id()} ||
-          !has_sector_value(*stored, blocks.begin, sector % kSectorsPerBlock, write.values.front())) {
+          !has_sector_value(*stored, shard_index, blocks.begin, sector % kSectorsPerBlock, write.values.front())) {
         continue;
       }
       const replication::ShardQuorum* quorum = context_.control_plane.find_config(

@@ -23,6 +23,8 @@ class SnapshotWorkload {
   void check_required_read(SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block);
   // Requires a healthy pool. Reads every snapshot whole, and deletes them all.
   void check_final_contents();
+  // Requires that the pool has no snapshot.
+  void check_empty_slots();
 
  private:
   // One name in one volume.
@@ -64,11 +66,9 @@ class SnapshotWorkload {
   Task<Status> query_changes(client::Snapshot& snapshot, const Target& target, BlockRange blocks);
   Task<Status> open_and_read(SimulatedGateway& gateway, const Target& target, BlockRange blocks);
   void record_block(const client::Snapshot& snapshot, const Target& target, uint64_t block, const BlockValues& values);
-  bool must_serve_block(SimulatedGateway& gateway, const Target& target, uint64_t block);
   void check_unchanged_blocks() const;
   void read_remaining_snapshots();
   void wait_for_cleanup();
-  void check_empty_slots();
   [[nodiscard]] bool is_accepted_loss(const Target& target, const Status& status) const;
   [[nodiscard]] std::vector<Target*> list_remaining_targets();
   [[nodiscard]] consensus::LeaderClient make_manager_client() const;
@@ -84,5 +84,8 @@ class SnapshotWorkload {
   Condition operation_started_{context_.simulation};
   TaskScope operator_;
 };
+
+bool must_serve_snapshot_block(RunContext& context, SimulatedGateway& gateway, const CheckedVolume& volume,
+                               const std::string& snapshot_name, uint64_t block);
 
 }  // namespace fedpool::simulation

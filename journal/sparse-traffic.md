@@ -93,3 +93,24 @@ with a read no longer joins the confirmation of its write, so it waits 250 ms fo
 - **The handshake** was not changed. Its lookups of algorithms are inside libssl 3.0, and the rest is X25519, which forward secrecy needs.
 - **Dense writes** remain far from the roofline. Commits take 26% of a server, the index's leaves 12%, and `malloc` 7%. The rest is
   spread over about ten coroutine frames and three index lookups per write.
+
+## Third attempt: counting the packets
+
+The second full run had 11.7 packets per request, against TCP's 7.5. A packet socket counted those of 40 real servers, with one pool at 325 requests a second on about 30
+of them and five pools at 5. That is 9 requests a second per server, half of the fleet's rate.
+
+| Packets per request | Count |
+|---|---|
+| Tenant frames and their replies | 5.0 |
+| The gateway's ACKs that leave alone | 0.8 |
+| Heartbeats between servers, 3 a second each, with replies and ACKs | 1.1 |
+| Gossip | 0.35 |
+| Raft, managers' updates and TCP keepalive | 0.4 |
+
+So a healthy request has no packet left to remove but its ACKs; watermarks and pings add under 0.05. The fleet on 15 machines had 8.8 per request, with the echo probe. The further 3 of the
+full run were not reproduced here. They are probably reactions to its delays: hedges, pings and retransmissions.
+
+**Rejected: keep delayed ACKs on** (e8f0921a). After one delayed ACK has left alone, Linux acknowledges every reply at once, until a request follows a reply within 40 ms. `TCP_QUICKACK`
+restores the delay. We had calculated 0.4 fewer packets. It saved 0.12, or 1.5%, and doubled the ACKs that need a kernel timer. CPU time was equal: 1,017 against 1,011 µs.
+
+CPU time did not change in this round either. At 1,000 requests a second, 60% of it is in the kernel, and half of that is in wake-ups and context switches.

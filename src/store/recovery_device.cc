@@ -23,8 +23,8 @@ Task<bool> is_any_readable(Device& device, std::vector<uint64_t> addresses) {
 // The superblocks alone do not tell, because a cache in front of the failed medium is likely to hold them.
 Task<bool> is_device_readable(Device& device) {
   const uint64_t block_count = device.get_size_bytes() / kBlockBytes;
-  // The superblocks are adjacent, so one defect can cover both.
-  if (!co_await is_any_readable(device, {0, 1, block_count / 4})) co_return false;
+  // The superblocks are adjacent, so one defect can cover both, and the used blocks after them.
+  if (!co_await is_any_readable(device, {0, 1, block_count / 8 * 7})) co_return false;
   co_return co_await is_any_readable(device, {block_count - 1, block_count / 4 * 3});
 }
 

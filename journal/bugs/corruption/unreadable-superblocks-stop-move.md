@@ -9,6 +9,10 @@ kept resetting the timer that stops a failed device.
 
 **Fix.** A third probe, a quarter into the device, can stand in for the superblocks.
 
+The third probe later moved to seven eighths: on a small disk, a defect of all used blocks had covered it too, and corrupt blocks were
+never repaired (seed 910076381 of `snapshots`, about 1 in 5,000). A disk on which both probes of the other group stay unreadable, while
+other blocks do not, still stalls in this way.
+
 **Cost.** One more read after both superblock reads have failed.
 
-**Test.** `StoreReadErrorTest.UnreadableSuperblocksAreNoOutage`.
+**Tests.** `StoreReadErrorTest.UnreadableSuperblocksAreNoOutage` and `UnreadableFirstHalfIsNoOutage`.

@@ -192,6 +192,13 @@ TEST_F(StoreReadErrorTest, UnreadableSuperblocksAreNoOutage) {
   EXPECT_THAT(read({0, 1}), has_error(StatusCode::kDataLoss));
 }
 
+TEST_F(StoreReadErrorTest, UnreadableFirstHalfIsNoOutage) {
+  for (uint64_t address = 0; address < geometry.data.get_end() / 2; ++address) {
+    device.make_block_unreadable(to_byte_count(address));
+  }
+  EXPECT_THAT(read({0, 1}), has_error(StatusCode::kDataLoss));
+}
+
 TEST_F(StoreReadErrorTest, OutageDuringRecoveryLosesNoAcknowledgedWrite) {
   ASSERT_OK(restart_from(unconfirmed_image, {}));
   const uint64_t read_count = faults.read_count;

@@ -389,7 +389,7 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
   const Result<VolumeInfo> volume = co_await get_volume(pool_name, volume_name);
   if (!volume.ok()) co_return status;
   if (const proto::VolumeSource existing = volume->source.value_or(proto::VolumeSource());
-      existing.snapshot_id() != request.source().snapshot_id() ||
+      existing.pool_id() != request.source().pool_id() || existing.snapshot_id() != request.source().snapshot_id() ||
       existing.volume_name() != request.source().volume_name()) {
     co_return absl::AlreadyExistsError(
         fmt::format("volume '{}/{}' already exists, and is {}", pool_name, volume_name,

@@ -322,6 +322,9 @@ class AdminClient {
   Task<Result<std::vector<proto::ServerRef>>> select_drained_servers(ServerSelection selection, bool is_draining);
   // Covers the volumes of `layout`, which must have its shards.
   Task<std::vector<VolumeUsage>> fetch_usage(const proto::PoolLayout& layout);
+  // Deletes a clone that `outcome` reports as created if the source's manager refuses it.
+  Task<Status> hold_foreign_source(std::string pool_name, std::string volume_name, proto::VolumeSource source,
+                                   CreateOutcome outcome, std::string* warning);
   Task<Status> check_target_change(std::string pool_name, TargetChange change);
   // Fails with kAlreadyExists if one of them has another value.
   Task<Status> add_pool_labels(std::string pool_name, pool::LabelList labels);

@@ -282,8 +282,9 @@ ExportName get_snapshot_name(const ApiCall& call) {
 Reply clone_volume(const ApiCall& call) {
   const auto size_bytes =
       call.fields.contains("size_bytes") ? std::optional(call.fields.at("size_bytes")) : std::nullopt;
-  const auto creation = co_await call.admin.clone_volume(get_snapshot_name(call), call.names[0], call.names[3],
-                                                         size_bytes, call.warning, get_volume_settings(call));
+  const auto creation =
+      co_await call.admin.clone_volume(get_snapshot_name(call), call.pool_name.empty() ? call.names[0] : call.pool_name,
+                                       call.names[3], size_bytes, call.warning, get_volume_settings(call));
   if (!creation.ok()) co_return creation.status();
   co_return make_creation_response(creation->first);
 }
@@ -449,7 +450,8 @@ std::span<const ApiRoute> get_api_routes() {
        "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/clones/{clone}",
        clone_volume,
        {},
-       {"size_bytes", "max_iops", "max_bandwidth", "labels", "exclusive"}},
+       {"size_bytes", "max_iops", "max_bandwidth", "labels", "exclusive"},
+       {"pool"}},
       {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/flatten", flatten_volume},
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},

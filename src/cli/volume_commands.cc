@@ -154,9 +154,10 @@ CommandGroup make_volume_commands() {
         .run = run_in_session<create_volume>},
        {.name = "clone",
         .summary = "Create a volume with the contents of a snapshot",
-        .details = "Copies no data, and is usable at once. It takes its whole size from the pool's capacity. The "
-                   "snapshot cannot be deleted and does not expire until the clone is deleted or flattened. A chain "
-                   "has at most 4 clones. Succeeds if the same clone exists.",
+        .details = "The clone is usable at once, and takes its whole size from its pool's capacity. Within a pool it "
+                   "copies no data; in another pool it is flattened in the background. The snapshot cannot be deleted "
+                   "and does not expire until the clone is deleted or flattened. A chain has at most 4 clones. "
+                   "Succeeds if the same clone exists.",
         .example = "vms/debian@v1 vms/web-1 --size 40GiB",
         .parameters = add_label_parameter(
             add_limit_parameters({{.name = kSnapshotArgument,

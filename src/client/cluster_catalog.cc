@@ -266,8 +266,9 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     }
     std::unique_ptr<CloneSource> source;
     if (const proto::VolumeSource& record = lookup.volume->source(); lookup.volume->has_source()) {
-      const PoolId pool_id{lookup.pool->get_layout().pool_id()};
-      const ExportName source_name{name.pool_name, record.volume_name(),
+      const bool is_foreign = record.pool_id() != 0;
+      const PoolId pool_id{is_foreign ? record.pool_id() : lookup.pool->get_layout().pool_id()};
+      const ExportName source_name{is_foreign ? record.pool_name() : name.pool_name, record.volume_name(),
                                    make_unique_volume_id(pool_id, VolumeId{record.volume_id()}), record.snapshot_name(),
                                    record.snapshot_id()};
       source = std::make_unique<CloneSource>(record, [this, source_name] { return find_snapshot(source_name); });

@@ -124,6 +124,10 @@ Description describe_request(const proto::DeleteSnapshotRequest& request) {
 }
 
 Description describe_request(const proto::SetSnapshotHoldRequest& request) {
+  if (request.has_clone()) {
+    return fmt::format("snapshot hold volume={} snapshot_id={} clone={}", request.volume_name(), request.snapshot_id(),
+                       request.clone().name());
+  }
   return fmt::format("snapshot {} volume={} snapshot_id={}", request.is_held() ? "hold" : "release",
                      request.volume_name(), request.snapshot_id());
 }

@@ -86,6 +86,19 @@ def test_flattening_under_writes_frees_the_source(fleet: Fleet) -> None:
     assert read_all(fleet.connect_volume("db/a")) == expected
 
 
+def test_clone_in_another_pool_outlives_the_pool_of_its_source(fleet: Fleet) -> None:
+    fleet.cli.run("pool", "create", "vms", "--capacity=16MiB", "--iops=500", "--p99=5s")
+    fleet.cli.run("volume", "clone", "db/image@base", "vms/b")
+    clone = fleet.connect_volume("vms/b")
+    fill_range(clone, 3, DATA_BYTES - MIB, DATA_BYTES)
+    assert count_versions(clone) == {1: 2816, 3: 256, 0: 1024}
+    fleet.cli.run("volume", "flatten", "vms/b", "--wait")
+    fleet.cli.run("pool", "delete", "db", "--force")
+    assert fleet.cli.run_json("volume", "show", "vms/b")["source"] == "db/image@base"
+    fleet.restart_processes("gateway")
+    assert count_versions(fleet.connect_volume("vms/b")) == {1: 2816, 3: 256, 0: 1024}
+
+
 def test_refused_commands_name_the_cause_and_change_nothing(fleet: Fleet) -> None:
     volumes = fleet.cli.run_json("volume", "list", "db")
     for command, exit_code, message in [
@@ -95,7 +108,7 @@ def test_refused_commands_name_the_cause_and_change_nothing(fleet: Fleet) -> Non
         ("volume clone db/image@base db/image", 1, "already exists, and is no clone"),
         ("volume clone db/image@base db/b --size=1MiB", 2, "--size must be at least the 16 MiB"),
         ("volume clone db/image@base db/b --size=1GiB", 1, "raise the pool's --capacity"),
-        ("volume clone db/image@base other/b", 2, "must be in the pool of its snapshot"),
+        ("volume clone db/image@base other/b", 1, "pool 'other'"),
         ("volume flatten db/image", 1, "volume db/image is no clone"),
         ("volume flatten db/b", 1, "volume db/b does not exist"),
         ("snapshot delete db/image@base", 1, "is the source of a"),

@@ -475,7 +475,12 @@ paths:
       - {name: clone, in: path, required: true, description: Name of the new volume., schema: {type: string}}
     put:
       operationId: cloneVolume
-      summary: Create a volume with the contents of a snapshot, and by default its size. Copies no data.
+      summary: Create a volume with the contents of a snapshot, and by default its size. Copies no data within a pool.
+      parameters:
+        - name: pool
+          in: query
+          description: The pool of the new volume, if it is another one. The clone is then flattened at once. Refused to the token of a pool.
+          schema: {type: string}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/VolumeChange"}}}
       responses:

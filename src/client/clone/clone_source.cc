@@ -29,6 +29,8 @@ Task<Result<Buffer>> CloneSource::read_blocks(BlockRange blocks, const RequestOp
 
 Task<Result<Buffer>> CloneSource::read_inherited(StoredBlocks stored, uint64_t first_volume_block,
                                                  RequestOptions options) {
+  // The clone's budget buys nothing in another pool.
+  if (record_.pool_id() != 0) options.is_above_budget = options.is_above_rate = true;
   BlockRanges ranges;  // In volume blocks.
   for (const auto [begin, end] : stored.inherited) {
     const BlockRange range{first_volume_block + begin - stored.blocks.begin,

@@ -59,6 +59,7 @@ void Manager::handle_command(const proto::PoolCommand& command) {
     has_retention_change_ = true;
     retention_changed_.notify_all();
   }
+  if (snapshots_) snapshots_->handle_command(command);
   if (command.has_plan()) settings_.clear();
   update_settings();
   // The placed shards carry the traffic of the others.

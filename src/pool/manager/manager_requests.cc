@@ -168,6 +168,7 @@ ResponseTask<proto::DeleteVolumeRequest> Manager::handle_request(proto::DeleteVo
     FEDPOOL_CO_RETURN_IF_ERROR(co_await check_deletion_quorum(context_));
     FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(request.name()));
   }
+  if (snapshots_) co_await snapshots_->release_snapshots();
   const uint64_t unix_time_ms = context_.server.runtime.get_wall_time().time_since_epoch() / 1ms;
   const Confirmation confirmation = co_await change_catalog(
       [&] { return make_command(context_.state, request, unix_time_ms); }, RackRequirement::kReachableCopies);
@@ -191,6 +192,7 @@ ResponseTask<proto::DeletePoolRequest> Manager::handle_request(proto::DeletePool
                       context_.state.get_header().name(), retained->name()));
     }
   }
+  if (snapshots_) co_await snapshots_->release_snapshots();
   co_return make_response<proto::DeletePoolRequest>(co_await lifecycle_.delete_pool());
 }
 

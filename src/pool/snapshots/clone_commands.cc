@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "base/name_list.h"
+#include "base/names.h"
 #include "base/quantity.h"
 #include "base/test_hooks.h"
+#include "base/units.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/state/retention.h"
 
@@ -20,7 +22,7 @@ constexpr size_t kMaxListedNameCount = 8;
 // Stands for the live blocks of a volume, which follow every snapshot.
 constexpr uint64_t kLiveSnapshotId = UINT64_MAX;
 
-bool needs_source(const proto::VolumeLayout& volume, uint64_t snapshot_id) {
+bool is_source_needed(const proto::VolumeLayout& volume, uint64_t snapshot_id) {
   return volume.has_source() &&
          (volume.source().state() != VolumeSource::FLATTENED || snapshot_id < volume.source().flattened_revision());
 }
@@ -31,16 +33,22 @@ const VolumeSnapshot* find_ready_snapshot(const proto::VolumeLayout* volume, uin
   return snapshot != volume->snapshots().end() && snapshot->state() == VolumeSnapshot::READY ? &*snapshot : nullptr;
 }
 
-// Returns how many sources a read of the snapshot may pass through, or nullopt if one of them is lost.
-std::optional<int> count_sources(const ReplicatedState& state, const proto::VolumeLayout* volume,
-                                 uint64_t snapshot_id) {
+// The sources in this pool that a read may pass through.
+struct SourceChain {
   int source_count = 0;
-  for (; needs_source(*volume, snapshot_id); ++source_count) {
+  bool is_lost = false;
+  const proto::VolumeLayout* foreign_clone = nullptr;  // The chain continues with its source in another pool.
+};
+
+SourceChain follow_sources(const ReplicatedState& state, const proto::VolumeLayout* volume, uint64_t snapshot_id) {
+  int source_count = 0;
+  for (; is_source_needed(*volume, snapshot_id); ++source_count) {
+    if (volume->source().pool_id() != 0) return {.source_count = source_count, .foreign_clone = volume};
     snapshot_id = volume->source().snapshot_id();
     volume = state.find_volume(VolumeId{volume->source().volume_id()});
-    if (find_ready_snapshot(volume, snapshot_id) == nullptr) return std::nullopt;
+    if (find_ready_snapshot(volume, snapshot_id) == nullptr) return {.source_count = source_count, .is_lost = true};
   }
-  return source_count;
+  return {source_count};
 }
 
 Status make_lost_source_error(const ReplicatedState& state, const proto::VolumeLayout& volume) {
@@ -48,17 +56,68 @@ Status make_lost_source_error(const ReplicatedState& state, const proto::VolumeL
                                                    state.get_header().name(), volume.name()));
 }
 
+Result<VolumeSource> make_local_source(const ReplicatedState& state, const std::string& name, uint64_t snapshot_id) {
+  const std::string& pool_name = state.get_header().name();
+  const proto::VolumeLayout* volume = state.find_volume(name);
+  const VolumeSnapshot* snapshot = find_ready_snapshot(volume, snapshot_id);
+  if (snapshot == nullptr) {
+    return absl::NotFoundError(
+        fmt::format("volume {}/{} has no ready snapshot with snapshot_id={}", pool_name, name, snapshot_id));
+  }
+  FEDPOOL_RETURN_IF_ERROR(check_not_retained(pool_name, *volume));
+  const SourceChain chain = follow_sources(state, volume, snapshot_id);
+  if (chain.is_lost) return make_lost_source_error(state, *volume);
+  if (chain.foreign_clone != nullptr) {
+    return absl::FailedPreconditionError(fmt::format(
+        "snapshot {0}/{1}@{2} needs a source in pool {3}; clone a snapshot that is taken after {0}/{1} is flattened",
+        pool_name, name, snapshot->name(), chain.foreign_clone->source().pool_name()));
+  }
+  if (chain.source_count >= kMaxCloneDepth) {
+    return absl::FailedPreconditionError(
+        fmt::format("snapshot {0}/{1}@{2} ends a chain of {3} clones, which is the maximum; flatten {0}/{1}, and clone "
+                    "a snapshot that is taken afterwards",
+                    pool_name, name, snapshot->name(), kMaxCloneDepth));
+  }
+  VolumeSource source;
+  source.set_volume_id(volume->volume_id());
+  source.set_volume_name(name);
+  source.set_snapshot_id(snapshot_id);
+  source.set_snapshot_name(snapshot->name());
+  source.set_size_bytes(snapshot->size_bytes());
+  return source;
+}
+
+// The manager of the other pool checks the snapshot afterwards, in make_foreign_clone_command().
+Result<VolumeSource> make_foreign_source(const ReplicatedState& state, VolumeSource source) {
+  for (const std::string& name : {source.pool_name(), source.volume_name(), source.snapshot_name()})
+    FEDPOOL_RETURN_IF_ERROR(validate_name(name));
+  if (source.pool_id() == state.get_header().pool_id() || source.snapshot_id() == 0 ||
+      source.size_bytes() % kBlockBytes != 0)
+    return absl::InvalidArgumentError("the source is no snapshot of another pool");
+  source.set_state(VolumeSource::FLATTENING);
+  source.clear_flattened_revision();
+  return source;
+}
+
 }  // namespace
+
+bool needs_source(const proto::VolumeLayout& volume) {
+  const auto oldest = std::ranges::find_if(
+      volume.snapshots(), [](const VolumeSnapshot& snapshot) { return snapshot.state() != VolumeSnapshot::EXPIRED; });
+  const bool has_snapshot =
+      oldest != volume.snapshots().end() && !FEDPOOL_PLANTED_BUG("clone.release_source_of_snapshot");
+  return is_source_needed(volume, has_snapshot ? oldest->snapshot_id() : kLiveSnapshotId);
+}
 
 CloneSources list_clone_sources(const ReplicatedState& state) {
   CloneSources clone_names;
   for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
-    const auto oldest = std::ranges::find_if(
-        volume.snapshots(), [](const VolumeSnapshot& snapshot) { return snapshot.state() != VolumeSnapshot::EXPIRED; });
-    const bool has_snapshot =
-        oldest != volume.snapshots().end() && !FEDPOOL_PLANTED_BUG("clone.release_source_of_snapshot");
-    if (needs_source(volume, has_snapshot ? oldest->snapshot_id() : kLiveSnapshotId))
-      clone_names[{VolumeId{volume.source().volume_id()}, volume.source().snapshot_id()}].push_back(volume.name());
+    if (const VolumeSource& source = volume.source(); source.pool_id() == 0 && needs_source(volume))
+      clone_names[{VolumeId{source.volume_id()}, source.snapshot_id()}].push_back(volume.name());
+    for (const VolumeSnapshot& snapshot : volume.snapshots()) {
+      for (const proto::ForeignClone& clone : snapshot.foreign_clones())
+        clone_names[{VolumeId{volume.volume_id()}, snapshot.snapshot_id()}].push_back(clone.name());
+    }
   }
   return clone_names;
 }
@@ -79,38 +138,67 @@ Status check_no_clone(const ReplicatedState& state, const proto::VolumeLayout& v
 }
 
 bool is_source_lost(const ReplicatedState& state, const proto::VolumeLayout& volume) {
-  return !count_sources(state, &volume, kLiveSnapshotId);
+  return follow_sources(state, &volume, kLiveSnapshotId).is_lost;
 }
 
 Result<VolumeSource> resolve_source(const ReplicatedState& state, const VolumeSource& requested, uint64_t size_bytes) {
-  const proto::VolumeLayout* volume = state.find_volume(requested.volume_name());
-  const VolumeSnapshot* snapshot = find_ready_snapshot(volume, requested.snapshot_id());
-  const std::string volume_name = fmt::format("{}/{}", state.get_header().name(), requested.volume_name());
-  if (snapshot == nullptr) {
-    return absl::NotFoundError(
-        fmt::format("volume {} has no ready snapshot with snapshot_id={}", volume_name, requested.snapshot_id()));
+  Result<VolumeSource> source = requested.pool_id() != 0
+                                    ? make_foreign_source(state, requested)
+                                    : make_local_source(state, requested.volume_name(), requested.snapshot_id());
+  if (!source.ok() || size_bytes >= source->size_bytes()) return source;
+  return absl::InvalidArgumentError(fmt::format("--size must be at least the {} of snapshot {}@{}, but is {}",
+                                                format_size(source->size_bytes()), source->volume_name(),
+                                                source->snapshot_name(), format_size(size_bytes)));
+}
+
+Result<proto::PoolCommand> make_foreign_clone_command(const ReplicatedState& state,
+                                                      const proto::SetSnapshotHoldRequest& request) {
+  if (request.source_pool_id() != state.get_header().pool_id())
+    return absl::NotFoundError("the pool of the snapshot is deleted");
+  FEDPOOL_RETURN_IF_ERROR(make_local_source(state, request.volume_name(), request.snapshot_id()).status());
+  proto::PoolCommand command;
+  proto::VolumeLayout& volume = *command.add_volumes() = *state.find_volume(request.volume_name());
+  VolumeSnapshot& snapshot =
+      *std::ranges::find(*volume.mutable_snapshots(), request.snapshot_id(), &VolumeSnapshot::snapshot_id);
+  const proto::ForeignClone& clone = request.clone();
+  for (const proto::ForeignClone& other : snapshot.foreign_clones()) {
+    if (other.pool_id() == clone.pool_id() && other.volume_id() == clone.volume_id()) return proto::PoolCommand();
   }
-  FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), *volume));
-  if (size_bytes < snapshot->size_bytes()) {
-    return absl::InvalidArgumentError(fmt::format("--size must be at least the {} of snapshot {}@{}, but is {}",
-                                                  format_size(snapshot->size_bytes()), volume_name, snapshot->name(),
-                                                  format_size(size_bytes)));
+  int clone_count = 0;
+  for (const VolumeSnapshot& other : volume.snapshots()) clone_count += other.foreign_clones_size();
+  if (clone_count >= kMaxForeignCloneCount) {
+    return absl::ResourceExhaustedError(
+        fmt::format("volume {}/{} has the maximum of {} clones in other pools; wait until some are flattened",
+                    state.get_header().name(), volume.name(), kMaxForeignCloneCount));
   }
-  const std::optional<int> source_count = count_sources(state, volume, snapshot->snapshot_id());
-  if (!source_count) return make_lost_source_error(state, *volume);
-  if (*source_count >= kMaxCloneDepth) {
-    return absl::FailedPreconditionError(
-        fmt::format("snapshot {0}@{1} ends a chain of {2} clones, which is the maximum; flatten {0}, and clone a "
-                    "snapshot that is taken afterwards",
-                    volume_name, snapshot->name(), kMaxCloneDepth));
+  *snapshot.add_foreign_clones() = clone;
+  add_event(command, "snapshot_held",
+            fmt::format("held snapshot {}@{} for the clone {}", volume.name(), snapshot.name(), clone.name()));
+  return command;
+}
+
+proto::PoolCommand make_clone_release_command(const ReplicatedState& state, PoolId clone_pool_id,
+                                              const std::set<uint32_t>& clone_volume_ids) {
+  const auto is_released = [&](const proto::ForeignClone& clone) {
+    return PoolId{clone.pool_id()} == clone_pool_id && clone_volume_ids.contains(clone.volume_id());
+  };
+  proto::PoolCommand command;
+  for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
+    for (int index = 0; index < volume.snapshots_size(); ++index) {
+      if (std::ranges::none_of(volume.snapshots(index).foreign_clones(), is_released)) continue;
+      auto& clones = *(*command.add_volumes() = volume).mutable_snapshots(index)->mutable_foreign_clones();
+      std::vector<std::string> names;
+      for (const proto::ForeignClone& clone : clones) {
+        if (is_released(clone)) names.push_back(clone.name());
+      }
+      clones.erase(std::remove_if(clones.begin(), clones.end(), is_released), clones.end());
+      add_event(command, "snapshot_released",
+                fmt::format("snapshot {}@{} is no longer the source of {}", volume.name(),
+                            volume.snapshots(index).name(), format_name_list(names, kMaxListedNameCount)));
+      return command;
+    }
   }
-  VolumeSource source;
-  source.set_volume_id(volume->volume_id());
-  source.set_volume_name(volume->name());
-  source.set_snapshot_id(snapshot->snapshot_id());
-  source.set_snapshot_name(snapshot->name());
-  source.set_size_bytes(snapshot->size_bytes());
-  return source;
+  return command;
 }
 
 Result<proto::PoolCommand> make_flatten_command(const ReplicatedState& state,

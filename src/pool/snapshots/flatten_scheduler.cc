@@ -23,15 +23,19 @@ FlattenScheduler::FlattenScheduler(ManagerContext& context, TaskDispatcher& disp
 Task<> FlattenScheduler::resume_tasks() {
   co_await sleep_for(context_.server.runtime, 0s);  // The constructor runs inside the group's callback.
   while (context_.needs_recovery()) co_await context_.changed.wait();
-  start_tasks();
+  for (const proto::VolumeLayout& volume : context_.state.get_snapshot().volumes()) maybe_start_task(volume);
 }
 
-void FlattenScheduler::start_tasks() {
-  for (const proto::VolumeLayout& volume : context_.state.get_snapshot().volumes()) {
-    const VolumeId volume_id{volume.volume_id()};
-    if (volume.source().state() == proto::VolumeSource::FLATTENING && started_ids_.insert(volume_id).second)
-      tasks_.spawn(flatten_volume(volume_id));
-  }
+void FlattenScheduler::maybe_start_task(const proto::VolumeLayout& volume) {
+  const VolumeId volume_id{volume.volume_id()};
+  if (volume.source().state() == proto::VolumeSource::FLATTENING && !context_.needs_recovery() &&
+      results_.try_emplace(volume_id).second)
+    tasks_.spawn(flatten_volume(volume_id));
+}
+
+std::string FlattenScheduler::get_data_loss(VolumeId volume_id) const {
+  const auto result = results_.find(volume_id);
+  return result != results_.end() && absl::IsDataLoss(result->second) ? get_message(result->second) : "";
 }
 
 bool FlattenScheduler::is_task_due(VolumeId volume_id) const {
@@ -42,17 +46,19 @@ bool FlattenScheduler::is_task_due(VolumeId volume_id) const {
 
 Task<> FlattenScheduler::flatten_volume(VolumeId volume_id) {
   Runtime& runtime = context_.server.runtime;
-  co_await sleep_for(runtime, 0s);  // The caller is iterating over the state.
+  co_await sleep_for(runtime, 0s);  // The caller may be iterating over the state, or applying a command.
   for (int failure_count = 0; is_task_due(volume_id); ++failure_count) {
     // A gateway that reaches the manager may be unable to reach a shard.
     const Status status = co_await run_task(volume_id, /*may_use_gateway=*/failure_count % 3 != 2);
     if (status.ok()) continue;
+    results_[volume_id] = status;
     log_warning("pool {}: cannot flatten volume_id={}: {}", context_.state.get_header().name(), to_number(volume_id),
                 get_message(status));
     co_await sleep_for(runtime,
                        runtime.get_random().add_jitter(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count)));
+    results_[volume_id] = absl::OkStatus();
   }
-  started_ids_.erase(volume_id);
+  results_.erase(volume_id);
 }
 
 Task<Status> FlattenScheduler::run_task(VolumeId volume_id, bool may_use_gateway) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "base/task_scope.h"
 #include "pool/manager/manager_context.h"
@@ -14,8 +14,10 @@ class FlattenScheduler {
   // The references must outlive the scheduler.
   FlattenScheduler(ManagerContext& context, TaskDispatcher& dispatcher);
 
-  // Call after a clone has become FLATTENING.
-  void start_tasks();
+  // Does nothing unless the volume is a FLATTENING clone without a task.
+  void maybe_start_task(const proto::VolumeLayout& volume);
+  // See proto::FlattenVolumeRequest::Response.
+  [[nodiscard]] std::string get_data_loss(VolumeId volume_id) const;
 
  private:
   Task<> resume_tasks();
@@ -25,7 +27,8 @@ class FlattenScheduler {
 
   ManagerContext& context_;
   TaskDispatcher& dispatcher_;
-  std::set<VolumeId> started_ids_;  // Those with a flatten_volume().
+  // Has the volumes with a flatten_volume(), each with the result of its last attempt until the next one starts.
+  std::map<VolumeId, Status> results_;
   size_t task_count_ = 0;
   Condition task_ended_{context_.server.runtime};
   TaskScope tasks_;

@@ -199,6 +199,7 @@ Result<proto::PoolCommand> make_delete_command(const ReplicatedState& state,
 
 Result<proto::PoolCommand> make_hold_command(const ReplicatedState& state,
                                              const proto::SetSnapshotHoldRequest& request) {
+  if (request.has_clone()) return make_foreign_clone_command(state, request);
   const auto stored = find_named_volume(state, request.volume_name(), std::nullopt);
   FEDPOOL_RETURN_IF_ERROR(stored.status());
   proto::PoolCommand command;
@@ -246,6 +247,7 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::se
     for (VolumeSnapshot& snapshot : *volume.mutable_snapshots()) {
       snapshot.set_state(VolumeSnapshot::EXPIRED);
       snapshot.set_is_held(false);
+      snapshot.clear_foreign_clones();
     }
     volume.set_removal_revision(get_next_revision(state));
     add_event(command, "snapshot_expired",
@@ -264,6 +266,9 @@ proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId v
 }
 
 Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume) {
+  for (const VolumeSnapshot& snapshot : volume.snapshots()) {
+    if (!snapshot.foreign_clones().empty()) return check_no_clone(state, volume, snapshot.snapshot_id());
+  }
   const auto held = std::ranges::find_if(volume.snapshots(), &VolumeSnapshot::is_held);
   return held == volume.snapshots().end() ? absl::OkStatus() : make_hold_error(state, volume, *held);
 }

@@ -43,7 +43,7 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::se
 // Records the success of a CLEANUP task with `task_revision`.
 proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId volume_id, uint64_t task_revision);
 
-// Fails with kFailedPrecondition if a snapshot of the volume is held.
+// Fails with kFailedPrecondition if a snapshot of the volume is held, or has a clone in another pool.
 Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume);
 bool has_pending_snapshot(const proto::VolumeLayout& volume);
 // Whether a shard may have a cut without a record: after a removal, and after a rebuild of the pool's group.

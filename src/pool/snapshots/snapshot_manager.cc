@@ -247,6 +247,7 @@ ResponseTask<proto::SetSnapshotHoldRequest> SnapshotManager::handle_request(prot
 }
 
 ResponseTask<proto::DeleteSnapshotRequest> SnapshotManager::handle_request(proto::DeleteSnapshotRequest request) {
+  co_await release_snapshots();
   const Status status = co_await commit_change_([&] { return make_delete_command(context_.state, request); });
   snapshots_changed_.notify_all();
   if (const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name()))
@@ -262,14 +263,35 @@ ResponseTask<proto::DeleteSnapshotRequest> SnapshotManager::handle_request(proto
 }
 
 ResponseTask<proto::FlattenVolumeRequest> SnapshotManager::handle_request(proto::FlattenVolumeRequest request) {
-  const Status status = co_await commit_change_([&] { return make_flatten_command(context_.state, request); });
-  flatten_scheduler_.start_tasks();
-  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change_([&] { return make_flatten_command(context_.state, request); }));
   const Confirmation confirmation = co_await confirm_catalog(context_);
   FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
   proto::FlattenVolumeRequest::Response response;
   response.set_warning(*confirmation);
+  if (const proto::VolumeLayout* volume = context_.state.find_volume(request.name()))
+    response.set_data_loss(flatten_scheduler_.get_data_loss(VolumeId{volume->volume_id()}));
   co_return response;
+}
+
+ResponseTask<proto::ListIndependentClonesRequest> SnapshotManager::handle_request(
+    proto::ListIndependentClonesRequest request) {
+  // A deposed manager may not know of a clone.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change_([] { return proto::PoolCommand(); }));
+  proto::ListIndependentClonesRequest::Response response;
+  for (const uint32_t volume_id : request.volume_ids()) {
+    const proto::VolumeLayout* volume = context_.state.find_volume(VolumeId{volume_id});
+    if (volume == nullptr || !needs_source(*volume)) response.add_volume_ids(volume_id);
+  }
+  if (!response.volume_ids().empty()) FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
+  co_return response;
+}
+
+void SnapshotManager::handle_command(const proto::PoolCommand& command) {
+  for (const proto::VolumeLayout& volume : command.volumes()) {
+    flatten_scheduler_.maybe_start_task(volume);
+    if (std::ranges::any_of(volume.snapshots(), &proto::VolumeSnapshot::foreign_clones_size))
+      foreign_clones_.start_polling();
+  }
 }
 
 ResponseTask<proto::PollTasksRequest> SnapshotManager::handle_request(proto::PollTasksRequest request) {

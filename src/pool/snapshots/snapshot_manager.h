@@ -7,6 +7,7 @@
 #include "pool/manager/manager_context.h"
 #include "pool/recovery.pb.h"
 #include "pool/snapshots/flatten_scheduler.h"
+#include "pool/snapshots/foreign_clone_monitor.h"
 #include "pool/snapshots/snapshot_commands.h"
 #include "pool/snapshots/task_dispatcher.h"
 
@@ -16,7 +17,8 @@ template <typename Request>
 concept SnapshotRequest =
     std::same_as<Request, proto::CreateSnapshotRequest> || std::same_as<Request, proto::DeleteSnapshotRequest> ||
     std::same_as<Request, proto::SetSnapshotHoldRequest> || std::same_as<Request, proto::PollTasksRequest> ||
-    std::same_as<Request, proto::FinishTaskRequest> || std::same_as<Request, proto::FlattenVolumeRequest>;
+    std::same_as<Request, proto::FinishTaskRequest> || std::same_as<Request, proto::FlattenVolumeRequest> ||
+    std::same_as<Request, proto::ListIndependentClonesRequest>;
 
 // The part of a manager that creates, deletes and expires snapshots. See journal/snapshots.md.
 // Invariant: no task starts before a catalog with its revision is confirmed.
@@ -33,8 +35,13 @@ class SnapshotManager {
   ResponseTask<proto::DeleteSnapshotRequest> handle_request(proto::DeleteSnapshotRequest request);
   ResponseTask<proto::SetSnapshotHoldRequest> handle_request(proto::SetSnapshotHoldRequest request);
   ResponseTask<proto::FlattenVolumeRequest> handle_request(proto::FlattenVolumeRequest request);
+  ResponseTask<proto::ListIndependentClonesRequest> handle_request(proto::ListIndependentClonesRequest request);
   ResponseTask<proto::PollTasksRequest> handle_request(proto::PollTasksRequest request);
   ResponseTask<proto::FinishTaskRequest> handle_request(proto::FinishTaskRequest request);
+  // Call after `command` is applied.
+  void handle_command(const proto::PoolCommand& command);
+  // Call before a deletion that a clone in another pool would prevent.
+  Task<> release_snapshots() { return foreign_clones_.release_snapshots(); }
   // Call before the shards of `recovery` continue without their lost members.
   Task<Status> expire_damaged_snapshots(proto::PoolRecovery recovery);
 
@@ -58,6 +65,7 @@ class SnapshotManager {
   ChangeCommitter commit_change_;
   TaskDispatcher dispatcher_;
   FlattenScheduler flatten_scheduler_{context_, dispatcher_};
+  ForeignCloneMonitor foreign_clones_{context_};
   // The volumes with a creation in progress. A shard would refuse the older of two cuts that arrive out of order.
   VolumeIds locked_ids_;
   Condition volumes_unlocked_{context_.server.runtime};

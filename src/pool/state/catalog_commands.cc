@@ -339,7 +339,8 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
     const Result<proto::VolumeSource> source = resolve_source(state, request.source(), *size_bytes);
     FEDPOOL_RETURN_IF_ERROR(source.status());
     *volume.mutable_source() = *source;
-    message += fmt::format(" as a clone of {}@{}", source->volume_name(), source->snapshot_name());
+    message += fmt::format(" as a clone of {}/{}@{}", source->pool_id() != 0 ? source->pool_name() : header.name(),
+                           source->volume_name(), source->snapshot_name());
   }
   proto::PoolCommand command = make_header_command(state, "volume_created", std::move(message));
   command.mutable_header()->set_next_volume_id(header.next_volume_id() + 1);

@@ -62,16 +62,28 @@ void CloneWorkload::add_clone(std::list<Workload>& workloads, Workload& source) 
   admin::AdminClient& admin = cluster.get_admin();
   check_setup(cluster.run_task(admin.create_snapshots({snapshot_name}, /*is_expendable=*/false)).status());
   const uint64_t size_bytes = random_.draw_bool(0.3) ? kMaxCloneBytes : volume.get_block_count() * kBlockBytes;
-  check_setup(cluster.run_task(admin.clone_volume(snapshot_name, pool_name_, name, size_bytes)).status());
-  cluster.advance_time(100ms);
-  CheckedVolume& clone = workloads.emplace_back(context_, pool_id_, name).get_volume();
+  // Only the last clone can be in another pool, because it cannot be a source before it is flattened.
+  const bool is_foreign = context_.scenario.has_foreign_clone && clones_.size() + 1 == context_.scenario.clone_count;
+  const PoolId pool_id = std::ranges::find_if(context_.pools, [&](const auto& entry) {
+                           return (entry.first != pool_id_) == is_foreign;
+                         })->first;
+  check_setup(
+      cluster.run_task(admin.clone_volume(snapshot_name, context_.pools.at(pool_id).name, name, size_bytes)).status());
+  const auto is_listed = [&] {
+    return std::ranges::count(context_.control_plane.get_layouts().at(pool_id).volumes(), name,
+                              &proto::VolumeLayout::name) > 0;
+  };
+  check_setup(cluster.wait_until(is_listed, 1s, 0s) ? Status() : absl::NotFoundError("the layout lacks the clone"));
+  CheckedVolume& clone = workloads.emplace_back(context_, pool_id, name).get_volume();
   clone.inherit_last_read(volume);
-  clones_.push_back({&workloads.back(), &clone, &volume, snapshot_name});
+  clones_.push_back({&workloads.back(), &clone, &volume, snapshot_name, context_.pools.at(pool_id).name,
+                     /*may_be_flattened=*/is_foreign});
 }
 
 void CloneWorkload::attach_clones(SimulatedGateway& gateway) {
   for (const Clone& clone : clones_) {
-    if (random_.draw_bool(0.4)) gateway.get_tasks().spawn(attach_volume(gateway, pool_name_, clone.volume->get_name()));
+    if (random_.draw_bool(0.4))
+      gateway.get_tasks().spawn(attach_volume(gateway, clone.pool_name, clone.volume->get_name()));
   }
 }
 
@@ -131,7 +143,7 @@ Task<Status> CloneWorkload::flatten_clone(admin::AdminClient& admin, Clone& clon
   clone.may_be_flattened = true;
   for (SimulatedGateway& gateway : context_.cluster.get_gateways())
     clone.workload->start_burst(gateway, draw_between(random_, 0, 80), 0.6);
-  const Status status = co_await admin.flatten_volume(pool_name_, clone.volume->get_name(), /*waits=*/true);
+  const Status status = co_await admin.flatten_volume(clone.pool_name, clone.volume->get_name(), /*waits=*/true);
   log_info("flatten {}: {}", clone.volume->get_name(), status.ToString());
   co_return status;
 }

@@ -32,6 +32,7 @@ class CloneWorkload {
     CheckedVolume* volume = nullptr;
     CheckedVolume* source = nullptr;
     ExportName snapshot_name;
+    std::string pool_name;
     bool may_be_flattened = false;
   };
 

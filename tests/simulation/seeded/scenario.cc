@@ -166,6 +166,8 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.has_snapshots = random.draw_bool(0.5);
       scenario.clone_count = draw_value(random, {1, 1, 1, 2, 2, 4});
       scenario.pools[0].capacity_bytes += scenario.clone_count * kMaxCloneBytes;
+      scenario.has_foreign_clone = scenario.pools.size() == 2;
+      if (scenario.has_foreign_clone) scenario.pools[1].capacity_bytes += kMaxCloneBytes;
       return;
     case Focus::kExclusive:
       plan_second_volume(scenario, random);

@@ -109,6 +109,7 @@ struct Scenario {
   bool has_front_ends = false;
   // With any of these, the first pool has a second volume.
   size_t clone_count = 0;
+  bool has_foreign_clone = false;  // The last clone is in the second pool.
   bool has_snapshots = false;
   bool has_exclusive_volume = false;
   // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.

@@ -243,6 +243,69 @@ TEST_F(Clones, KeepAnExpendableSourceFromExpiring) {
             proto::VolumeSnapshot::EXPIRED);
 }
 
+// The pool "vms" gets clones of db/image@base.
+class ClonesInAnotherPool : public Clones {
+ protected:
+  Status create_foreign_clone(const std::string& name, const std::string& source_name = "image") {
+    return cluster.run_task(admin.clone_volume(get_snapshot_name(source_name), "vms", name)).status();
+  }
+
+  // The snapshot keeps it dependent after its flattening.
+  void create_dependent_clone(const std::string& name) {
+    ASSERT_OK(create_foreign_clone(name));
+    ASSERT_OK(cluster.run_task(admin.create_snapshots({{"vms", name, "", "early"}}, /*is_expendable=*/false)));
+    ASSERT_EQ(cluster.run_task(admin.get_volume("vms", name))->source.value().state(), proto::VolumeSource::FLATTENING);
+  }
+
+  int count_foreign_clones() {
+    return cluster.run_task(admin.get_snapshot(get_snapshot_name("image")))->record.foreign_clones_size();
+  }
+
+  PoolId clone_pool_id = cluster.create_pool({.name = "vms", .capacity_bytes = 16 * kMiB, .volume_bytes = 0});
+};
+
+TEST_F(ClonesInAnotherPool, AreUsableAtOnceAndOutliveThePoolOfTheirSource) {
+  ASSERT_OK(create_foreign_clone("a"));
+  EXPECT_THAT(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)),
+              has_error(StatusCode::kFailedPrecondition, "is the source of vms/a"));
+  contents["a"] = contents["image@base"];
+  contents["a"][kDataBytes - 1] = 2;
+  ASSERT_OK(cluster.run_task(gateway.write("vms", "a", kDataBytes - 1, Buffer::copy_from(Bytes{2}))));
+  client::Volume& clone = *cluster.run_task(gateway.open_volume("vms", "a")).value();
+  expect_contents(clone, "a");
+  ASSERT_OK(cluster.run_task(admin.flatten_volume("vms", "a", /*waits=*/true)));
+  ASSERT_OK(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)));
+  cluster.advance_time(10s);
+  expect_contents(clone, "a");
+}
+
+TEST_F(ClonesInAnotherPool, ReleaseTheirSourceHoweverTheyEnd) {
+  for (const char* name : {"a", "b", "c"}) create_dependent_clone(name);
+  ASSERT_OK(create_foreign_clone("a"));
+  restart_server(*cluster.find_manager(pool_id));
+  cluster.advance_time(60s);
+  EXPECT_EQ(count_foreign_clones(), 3);
+  ASSERT_OK(cluster.run_task(admin.delete_snapshot({"vms", "a", "", "early"})));
+  ASSERT_OK(cluster.run_task(admin.delete_volume("vms", "b")));
+  cluster.advance_time(30s);
+  EXPECT_EQ(count_foreign_clones(), 1);
+  EXPECT_THAT(delete_snapshot("image"), has_error(StatusCode::kFailedPrecondition, "is the source of vms/c"));
+  ASSERT_OK(cluster.run_task(admin.delete_pool("vms", /*is_forced=*/true)));
+  EXPECT_OK(delete_snapshot("image"));
+}
+
+TEST_F(ClonesInAnotherPool, AreRemovedIfTheSourceRefusesThem) {
+  ASSERT_OK(cluster.run_task(admin.delete_volume("db", "image", /*is_forced=*/true, nullptr, 1h)));
+  EXPECT_THAT(create_foreign_clone("a"), has_error(StatusCode::kFailedPrecondition, "retained"));
+  EXPECT_THAT(cluster.run_task(admin.list_volumes("vms")).value(), testing::IsEmpty());
+}
+
+TEST_F(ClonesInAnotherPool, EndAChainUntilTheyAreFlattened) {
+  create_dependent_clone("a");
+  EXPECT_THAT(cluster.run_task(admin.clone_volume({"vms", "a", "", "early"}, "vms", "b")),
+              has_error(StatusCode::kFailedPrecondition, "needs a source in pool db"));
+}
+
 class ClonesWithOneCopy : public Clones {
  protected:
   ClonesWithOneCopy() : Clones(1) {}

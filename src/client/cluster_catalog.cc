@@ -210,6 +210,16 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     co_return co_await open_found_volume(name, *lookup);
   }
 
+  // The clones of one snapshot share what is known of its blocks.
+  Task<Result<std::shared_ptr<StripedSnapshot>>> open_source(ExportName name) {
+    const std::pair key(name.unique_id, name.snapshot_id);
+    if (std::shared_ptr<StripedSnapshot> known = sources_[key].lock()) co_return known;
+    Result<std::shared_ptr<StripedSnapshot>> snapshot = co_await find_snapshot(std::move(name));
+    if (std::shared_ptr<StripedSnapshot> known = sources_[key].lock()) co_return known;
+    if (snapshot.ok()) sources_[key] = *snapshot;
+    co_return snapshot;
+  }
+
   // A snapshot_id of 0 matches any. No other is reused, so an answer that has it needs no manager.
   Task<Result<std::shared_ptr<StripedSnapshot>>> find_snapshot(ExportName snapshot_name) {
     const ExportName name{snapshot_name.pool_name, snapshot_name.volume_name, snapshot_name.unique_id};
@@ -271,7 +281,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
       const ExportName source_name{is_foreign ? record.pool_name() : name.pool_name, record.volume_name(),
                                    make_unique_volume_id(pool_id, VolumeId{record.volume_id()}), record.snapshot_name(),
                                    record.snapshot_id()};
-      source = std::make_unique<CloneSource>(record, [this, source_name] { return find_snapshot(source_name); });
+      source = std::make_unique<CloneSource>(record, [this, source_name] { return open_source(source_name); });
     }
     const auto volume =
         std::make_shared<StripedVolume>(lookup.pool, VolumeId{lookup.volume->volume_id()}, *std::move(map),
@@ -298,6 +308,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     while (true) {
       co_await sleep_for(gateway_.runtime, kEvictionInterval);
       std::erase_if(volumes_, is_unused);
+      std::erase_if(sources_, [](const auto& entry) { return entry.second.expired(); });
       std::erase_if(pollers_, [](const auto& entry) { return entry.second.is_idle(); });
       pools_.evict_unused_pools();
       const TimePoint now = gateway_.runtime.get_time();
@@ -314,6 +325,8 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
   std::map<std::pair<std::string, std::string>, std::shared_ptr<StripedVolume>> volumes_;  // By pool and volume name.
   std::map<std::pair<std::string, std::string>, CachedKey> keys_;                          // By pool name and identity.
   std::map<uint64_t, CachedAddress> addresses_;                                            // By server_id.
+  // Of clones, by the volume's unique ID and the snapshot_id.
+  std::map<std::pair<std::string, uint64_t>, std::weak_ptr<StripedSnapshot>> sources_;
   StepQueue map_steps_{gateway_.runtime};
   std::map<PoolId, PoolPoller> pollers_;
   TaskScope tasks_;

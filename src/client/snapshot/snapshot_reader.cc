@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "client/snapshot/unowned_read.h"
 #include "replication/shaped_store.h"
+#include "replication/wire.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::client {
@@ -20,6 +21,9 @@ constexpr Duration kAgreementTimeout = 1s;
 constexpr Duration kMinRetryDelay = 100us;
 constexpr Duration kMaxRetryDelay = 100ms;
 constexpr size_t kMaxConcurrentRuns = 16;
+// A probe that fills a LocationCache covers aligned ranges of this length.
+constexpr uint64_t kCachedProbeBlocks = 256;
+static_assert(store::kMaxTransferBlocks + kCachedProbeBlocks <= replication::kMaxListedExtents);
 
 Status make_disagreement_error() { return absl::UnavailableError("the members do not agree on a block of a snapshot"); }
 
@@ -45,7 +49,8 @@ SnapshotReader::SnapshotReader(ShardSession& session, KnownControlPtr& cache, ui
                          : read_unowned(session_.get_locator(), session_.get_volume_id(), blocks, mode, options);
       }) {}
 
-Task<Result<StoredBlocks>> SnapshotReader::read_blocks(BlockRange blocks) {
+Task<Result<StoredBlocks>> SnapshotReader::read_blocks(BlockRange blocks, LocationCache* locations) {
+  locations_ = locations;
   return run_attempts<StoredBlocks>([this, blocks] { return try_read_blocks(blocks); });
 }
 
@@ -127,8 +132,18 @@ Task<Result<Locations>> SnapshotReader::try_locate_blocks(BlockRange blocks) {
   const Version cut = list_cuts().front().version;
   const uint64_t slot_blocks = control_->block.get_slot_blocks();
   if (blocks.end > slot_blocks) co_return absl::DataLossError(fmt::format("block {} is in no slot", blocks.end - 1));
-  const Result<BlockContents> live = co_await read_blocks_(blocks, Mode::kVersionsOnly, kMaxVersion);
+  // An owner would have to settle the further blocks.
+  const bool fills_cache = locations_ != nullptr && !is_owner_;
+  const BlockRange probed = fills_cache ? BlockRange{blocks.begin - blocks.begin % kCachedProbeBlocks,
+                                                     std::min(round_up(blocks.end, kCachedProbeBlocks), slot_blocks)}
+                                        : blocks;
+  const Result<BlockContents> live = co_await read_blocks_(probed, Mode::kVersionsOnly, kMaxVersion);
   if (!live.ok()) co_return live.status();
+  if (fills_cache) {
+    Locations unchanged{{probed}};
+    fill_from_live_blocks(unchanged, live->extents, cut);
+    locations_->add_locations(shard_index_, unchanged);
+  }
   Locations locations{{blocks}};
   fill_from_live_blocks(locations, live->extents, cut);
   if (find_hole_span(locations).empty()) co_return locations;
@@ -153,11 +168,24 @@ Task<Result<Locations>> SnapshotReader::try_locate_blocks(BlockRange blocks) {
 }
 
 Task<Result<StoredBlocks>> SnapshotReader::try_read_blocks(BlockRange blocks) {
+  if (const auto cached = locations_ != nullptr ? locations_->find_locations(shard_index_, blocks) : std::nullopt) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await load_control(snapshot_id_));
+    Result<StoredBlocks> stored = co_await fetch_blocks(blocks, *cached);
+    if (stored.ok()) co_return stored;
+    FEDPOOL_COVER("snapshot.cached_location_outdated");
+    locations_->erase_blocks(shard_index_, blocks);
+  }
   const Result<Locations> locations = co_await try_locate_blocks(blocks);
   if (!locations.ok()) co_return locations.status();
-  std::vector<std::span<const Location>> runs = divide_into_runs(*locations);
+  if (locations_ != nullptr && !locations_->find_locations(shard_index_, blocks))
+    locations_->add_locations(shard_index_, *locations);
+  co_return co_await fetch_blocks(blocks, *locations);
+}
+
+Task<Result<StoredBlocks>> SnapshotReader::fetch_blocks(BlockRange blocks, const Locations& locations) {
+  std::vector<std::span<const Location>> runs = divide_into_runs(locations);
   StoredBlocks stored{blocks};
-  for (const Location& location : *locations) {
+  for (const Location& location : locations) {
     if (location.kind == EntryKind::kInherited) append_range(stored.inherited, location.blocks);
   }
   std::erase_if(runs, [](std::span<const Location> run) {

@@ -4,6 +4,7 @@
 
 #include "client/clone/inherited_blocks.h"
 #include "client/history/slot_search.h"
+#include "client/snapshot/location_cache.h"
 #include "client/volume/shard_session.h"
 
 namespace fedpool::client {
@@ -23,7 +24,8 @@ class SnapshotReader {
   // `cache` may be null or outdated, and is updated. The references must outlive the reader.
   SnapshotReader(ShardSession& session, KnownControlPtr& cache, uint64_t snapshot_id, const RequestOptions& request);
 
-  Task<Result<StoredBlocks>> read_blocks(BlockRange blocks);
+  // Uses and extends `locations`, unless it is null.
+  Task<Result<StoredBlocks>> read_blocks(BlockRange blocks, LocationCache* locations = nullptr);
   // Covers a nonempty prefix of `blocks`, and has no holes.
   Task<Result<Locations>> locate_blocks(BlockRange blocks);
   // Covers a nonempty prefix of `blocks`. The holes are unchanged since the earlier snapshot `base_snapshot_id`.
@@ -34,6 +36,7 @@ class SnapshotReader {
   template <typename Value>
   Task<Result<Value>> run_attempts(std::function<Task<Result<Value>>()> attempt);
   Task<Result<StoredBlocks>> try_read_blocks(BlockRange blocks);
+  Task<Result<StoredBlocks>> fetch_blocks(BlockRange blocks, const Locations& locations);
   Task<Result<Locations>> try_locate_blocks(BlockRange blocks);
   Task<Result<Locations>> try_list_changes(uint64_t base_snapshot_id, BlockRange blocks);
   Task<Status> read_run(std::span<const Location> run, uint64_t first_block, Buffer& output);
@@ -50,6 +53,8 @@ class SnapshotReader {
   Runtime& runtime_ = session_.get_locator().get_pool().gateway.runtime;
   KnownControlPtr& cache_;
   KnownControlPtr control_;
+  LocationCache* locations_ = nullptr;
+  uint32_t shard_index_ = session_.get_locator().get_route()->get_config().shard_index();
   uint64_t snapshot_id_;
   TimePoint deadline_;
   bool is_owner_ = false;

@@ -52,10 +52,10 @@ Task<Result<Value>> StripedSnapshot::run_reader(uint32_t shard_index, const Requ
   co_return co_await operation(reader);
 }
 
-Task<Result<Buffer>> StripedSnapshot::read_piece(StripedVolume::Piece piece, RequestOptions options) {
+Task<Result<Buffer>> StripedSnapshot::read_piece(StripedVolume::Piece piece, RequestOptions options, LocationCache* locations) {
   Result<StoredBlocks> stored = co_await run_reader<StoredBlocks>(
       piece.target.shard_index, options,
-      [&](SnapshotReader& reader) { return reader.read_blocks(piece.target.blocks); });
+      [&](SnapshotReader& reader) { return reader.read_blocks(piece.target.blocks, locations); });
   if (!stored.ok()) co_return stored.status();
   CloneSource* const source = volume_->find_source();
   if (source == nullptr) co_return std::move(stored->data);
@@ -72,7 +72,7 @@ Task<Result<Buffer>> StripedSnapshot::read_for_clone(BlockRange blocks, RequestO
     // The manager divides the pool's IOPS by these counts.
     if (!options.is_above_budget)
       pool_.get_reporter().record_shard_units(piece.target.shard_index, count_io_units(piece.length));
-    return read_piece(piece, options);
+    return read_piece(piece, options, &clone_locations_);
   };
   if (layout.piece_count == 1) co_return co_await read_counted_piece(volume_->get_piece(layout, 0));
   Buffer data = Buffer::allocate_zeroed(length);
@@ -101,7 +101,7 @@ Task<Result<BufferList>> StripedSnapshot::read_buffers(uint64_t offset, uint64_t
     const StripedVolume::Piece piece = volume_->get_piece(layout, index);
     const auto permit = co_await acquire_permit(piece.target.shard_index, piece.length);
     if (!permit.ok()) co_return permit.status();
-    const Result<Buffer> data = co_await read_piece(piece, make_options());
+    const Result<Buffer> data = co_await read_piece(piece, make_options(), nullptr);
     if (!data.ok()) co_return data.status();
     buffers[index] =
         data->empty() ? Buffer::allocate_zeroed(piece.length) : data->get_slice(piece.first_byte, piece.length);

@@ -44,7 +44,7 @@ class StripedSnapshot final : public Snapshot {
   Task<Result<Value>> run_reader(uint32_t shard_index, const RequestOptions& options,
                                  std::function<Task<Result<Value>>(SnapshotReader&)> operation);
   // Returns the whole blocks of `piece`, or an empty buffer for zeros.
-  Task<Result<Buffer>> read_piece(StripedVolume::Piece piece, RequestOptions options);
+  Task<Result<Buffer>> read_piece(StripedVolume::Piece piece, RequestOptions options, LocationCache* locations);
   Task<Result<std::vector<KindExtent>>> describe_range(uint64_t offset, uint64_t length, LocationLister list_locations);
 
   std::shared_ptr<StripedVolume> volume_;
@@ -53,6 +53,7 @@ class StripedSnapshot final : public Snapshot {
   std::vector<SnapshotName> earlier_snapshots_;
   std::map<uint64_t, uint64_t> sizes_;            // In bytes, by snapshot_id. Of this snapshot and the earlier ones.
   std::map<uint32_t, KnownControlPtr> controls_;  // By shard index.
+  LocationCache clone_locations_;  // A backup reads each block once, and so does not use it.
 };
 
 }  // namespace fedpool::client

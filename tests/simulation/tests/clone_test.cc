@@ -15,8 +15,9 @@ constexpr uint64_t kDataBytes = 3 * kMiB;
 // The snapshot image@base has kDataBytes of ones, followed by unwritten blocks.
 class Clones : public testing::Test {
  protected:
-  explicit Clones(uint32_t copy_count = 3)
-      : pool_id(cluster.create_pool({.capacity_bytes = 64 * kMiB, .copy_count = copy_count, .volume_bytes = 0})) {
+  explicit Clones(uint32_t copy_count = 3, ServerHardware hardware = {})
+      : cluster({.rack_count = 3, .servers_per_rack = 2, .configure_server = [hardware](size_t /*index*/, server::ServerOptions& /*options*/, ServerHardware& configured) { configured = hardware; }}),
+        pool_id(cluster.create_pool({.capacity_bytes = 64 * kMiB, .iops = 100, .p99 = 200ms, .copy_count = copy_count, .volume_bytes = 0})) {
     EXPECT_OK(cluster.run_task(admin.create_volume("db", "image", kImageBytes)));
     write_bytes("image", 0, kDataBytes, 1);
     contents["image"].resize(kImageBytes);
@@ -88,7 +89,7 @@ class Clones : public testing::Test {
     return cluster.run_task(admin.get_volume_details("db", name)).value().used_bytes.value_or(UINT64_MAX);
   }
 
-  LoadedCluster cluster{{.rack_count = 3, .servers_per_rack = 2}};
+  LoadedCluster cluster;
   admin::AdminClient& admin = cluster.get_admin();
   SimulatedGateway& gateway = cluster.get_gateways().front();
   PoolId pool_id;
@@ -99,7 +100,9 @@ class Clones : public testing::Test {
 TEST_F(Clones, CopyNoDataAndEqualTheirSourcePlusTheirWrites) {
   ASSERT_OK(create_clone("a"));
   ASSERT_OK(create_clone("b"));
+  expect_contents("a");
   write_bytes("image", 0, kImageBytes, 9);
+  cluster.advance_time(30s);
   expect_contents("a");
   EXPECT_EQ(get_used_bytes("a"), 0);
   write_bytes("a", 100, 10, 2);
@@ -246,6 +249,8 @@ TEST_F(Clones, KeepAnExpendableSourceFromExpiring) {
 // The pool "vms" gets clones of db/image@base.
 class ClonesInAnotherPool : public Clones {
  protected:
+  ClonesInAnotherPool() : Clones(3, kSlowHardware) {}
+
   Status create_foreign_clone(const std::string& name, const std::string& source_name = "image") {
     return cluster.run_task(admin.clone_volume(get_snapshot_name(source_name), "vms", name)).status();
   }
@@ -261,7 +266,7 @@ class ClonesInAnotherPool : public Clones {
     return cluster.run_task(admin.get_snapshot(get_snapshot_name("image")))->record.foreign_clones_size();
   }
 
-  PoolId clone_pool_id = cluster.create_pool({.name = "vms", .capacity_bytes = 16 * kMiB, .volume_bytes = 0});
+  PoolId clone_pool_id = cluster.create_pool({.name = "vms", .capacity_bytes = 16 * kMiB, .iops = 100, .p99 = 200ms, .volume_bytes = 0});
 };
 
 TEST_F(ClonesInAnotherPool, AreUsableAtOnceAndOutliveThePoolOfTheirSource) {

@@ -3,6 +3,7 @@
 
 #include "admin/admin_client.h"
 #include "base/backoff.h"
+#include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/snapshots.pb.h"
 
 namespace fedpool::admin {
@@ -41,6 +42,8 @@ Task<Result<std::pair<CreateOutcome, uint64_t>>> AdminClient::clone_volume(
     const Result<proto::PoolLayout> layout = co_await fetch_volume_layout(
         snapshot_name.pool_name, snapshot_name.volume_name + "/" + snapshot->name.unique_id);
     if (!layout.ok()) co_return layout.status();
+    FEDPOOL_CO_RETURN_IF_ERROR(
+        pool::check_not_encrypted(layout->name(), layout->volumes(0), snapshot_name.snapshot_name));
     source.set_pool_id(layout->pool_id());
     source.set_pool_name(snapshot_name.pool_name);
     source.set_volume_id(layout->volumes(0).volume_id());

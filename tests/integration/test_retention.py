@@ -80,3 +80,21 @@ def test_retention_ends_by_command_or_by_time(cluster: LocalCluster, uri: str, f
     cluster.cli.run("volume", "create", "db/disk", "--size=4MiB")
     with connect_libnbd(uri) as handle:
         assert handle.pread(BLOCK_BYTES, 0) == bytes(BLOCK_BYTES)
+
+
+def test_retained_clone_keeps_its_source_and_retained_volume_is_no_source(cluster: LocalCluster, uri: str) -> None:
+    cluster.cli.run("pool", "set", "db", "--capacity=8MiB")
+    cluster.cli.run("volume", "delete", "db/disk", "--retain=1h")
+    assert "is deleted and retained" in cluster.cli.run_unchecked("volume", "clone", "db/disk@first", "db/copy").stderr
+    cluster.cli.run("volume", "restore", "db/disk")
+    cluster.cli.run("volume", "clone", "db/disk@first", "db/copy")
+    cluster.cli.run("volume", "delete", "db/copy", "--retain=1h")
+    for command, message in [
+        ("volume delete db/disk --retain=1s", "is the source of"),
+        ("snapshot delete db/disk@first", "is the source of"),
+        ("volume flatten db/copy", "is deleted and retained"),
+    ]:
+        assert message in cluster.cli.run_unchecked(*command.split()).stderr, command
+    cluster.cli.run("volume", "restore", "db/copy")
+    with connect_libnbd(uri.replace("db/disk", "db/copy")) as handle:
+        assert count_versions(handle) == {1: 1024}

@@ -103,6 +103,7 @@ def test_token_of_a_pool_permits_only_its_volumes_and_snapshots(fleet: Fleet) ->
     assert tenant.send_request("PUT", "pools/acme/volumes/new/snapshots/daily")[0] == 201
     assert [entry["name"] for entry in tenant.send_request("GET", "pools/acme/snapshots")[1]] == ["acme/new@daily"]
     assert [entry["size_bytes"] for entry in tenant.send_request("GET", "pools/acme/usage")[1]] == [2 * MIB]
+    assert tenant.send_request("PUT", "pools/acme/volumes/new/snapshots/daily/clones/copy")[0] == 201
 
     reader = HttpClient(address, fleet.cli.run("secret", "token", "--pool", "acme", "--read-only").strip())
     assert reader.send_request("GET", "pools/acme/volumes")[0] == 200

@@ -52,7 +52,8 @@ Task<Result<Value>> StripedSnapshot::run_reader(uint32_t shard_index, const Requ
   co_return co_await operation(reader);
 }
 
-Task<Result<Buffer>> StripedSnapshot::read_piece(StripedVolume::Piece piece, RequestOptions options, LocationCache* locations) {
+Task<Result<Buffer>> StripedSnapshot::read_piece(StripedVolume::Piece piece, RequestOptions options,
+                                                 LocationCache* locations) {
   Result<StoredBlocks> stored = co_await run_reader<StoredBlocks>(
       piece.target.shard_index, options,
       [&](SnapshotReader& reader) { return reader.read_blocks(piece.target.blocks, locations); });
@@ -103,8 +104,7 @@ Task<Result<BufferList>> StripedSnapshot::read_buffers(uint64_t offset, uint64_t
     if (!permit.ok()) co_return permit.status();
     const Result<Buffer> data = co_await read_piece(piece, make_options(), nullptr);
     if (!data.ok()) co_return data.status();
-    buffers[index] =
-        data->empty() ? Buffer::allocate_zeroed(piece.length) : data->get_slice(piece.first_byte, piece.length);
+    buffers[index] = piece.extract_bytes(*data, cipher_);
     co_return absl::OkStatus();
   };
   FEDPOOL_CO_RETURN_IF_ERROR(

@@ -133,7 +133,9 @@ bool ShardSession::overtake_preceding_writes(const Ownership& ownership, BlockRa
 }
 
 ShardSession::PendingWrite* ShardSession::find_pending_write(const Ownership& ownership, Version version) {
-  if (version <= ownership.get_state().commit_state.get_watermark()) return nullptr;
+  // Another gateway may have read a version of an earlier epoch, also while a history holds the watermark below it.
+  if (version.epoch != ownership.get_epoch() || version <= ownership.get_state().commit_state.get_watermark())
+    return nullptr;
   const auto write =
       std::ranges::find_if(pending_writes_, [&](const PendingWrite& other) { return other.version == version; });
   return write == pending_writes_.end() ? nullptr : &*write;
@@ -266,6 +268,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
                   sent.blocks.end, sent.data.size());
     const RangeLock::MergeableWrites merged_writes = lock->list_mergeable_writes();
     for (const MergeableWrite* merged : merged_writes) merged->copy_bytes(sent.data);
+    if (write.cipher != nullptr)
+      sent.data = write.cipher->encrypt_blocks(get_shard_index(), sent.blocks.begin,
+                                               write.is_partial() ? sent.data : write.data);
     attempt.reset();
     attempt_ownership = admission->ownership;
     if (attempt_ownership->get_state().is_clone && !FEDPOOL_PLANTED_BUG("clone.trim_ignores_kind"))
@@ -459,6 +464,7 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
                                inherited.begin - blocks.begin);
     }
   }
+  if (write.cipher != nullptr) data = write.cipher->decrypt_blocks(get_shard_index(), blocks.begin, data);
   std::copy(write.data.begin(), write.data.end(), data.data() + write.first_byte);
   co_return data;
 }

@@ -65,6 +65,7 @@ Result<VolumeSource> make_local_source(const ReplicatedState& state, const std::
         fmt::format("volume {}/{} has no ready snapshot with snapshot_id={}", pool_name, name, snapshot_id));
   }
   FEDPOOL_RETURN_IF_ERROR(check_not_retained(pool_name, *volume));
+  FEDPOOL_RETURN_IF_ERROR(check_not_encrypted(pool_name, *volume, snapshot->name()));
   const SourceChain chain = follow_sources(state, volume, snapshot_id);
   if (chain.is_lost) return make_lost_source_error(state, *volume);
   if (chain.foreign_clone != nullptr) {
@@ -94,6 +95,11 @@ Result<VolumeSource> make_foreign_source(const ReplicatedState& state, VolumeSou
   if (source.pool_id() == state.get_header().pool_id() || source.snapshot_id() == 0 ||
       source.size_bytes() % kBlockBytes != 0)
     return absl::InvalidArgumentError("the source is no snapshot of another pool");
+  if (state.get_target().is_encrypted()) {
+    return absl::FailedPreconditionError(
+        fmt::format("pool {} is encrypted, and cannot have clones; copy the snapshot's export to a new volume",
+                    state.get_header().name()));
+  }
   source.set_state(VolumeSource::FLATTENING);
   source.clear_flattened_revision();
   return source;
@@ -139,6 +145,14 @@ Status check_no_clone(const ReplicatedState& state, const proto::VolumeLayout& v
 
 bool is_source_lost(const ReplicatedState& state, const proto::VolumeLayout& volume) {
   return follow_sources(state, &volume, kLiveSnapshotId).is_lost;
+}
+
+Status check_not_encrypted(const std::string& pool_name, const proto::VolumeLayout& volume,
+                           const std::string& snapshot_name) {
+  if (!volume.has_key_check()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("snapshot {}/{}@{} is encrypted, and cannot be cloned; copy its export to a new volume", pool_name,
+                  volume.name(), snapshot_name));
 }
 
 Result<VolumeSource> resolve_source(const ReplicatedState& state, const VolumeSource& requested, uint64_t size_bytes) {

@@ -33,6 +33,9 @@ Status check_no_clone(const ReplicatedState& state, const proto::VolumeLayout& v
 // other clones.
 bool is_source_lost(const ReplicatedState& state, const proto::VolumeLayout& volume);
 
+// Fails with kFailedPrecondition if a clone would inherit ciphertext.
+Status check_not_encrypted(const std::string& pool_name, const proto::VolumeLayout& volume,
+                           const std::string& snapshot_name);
 // Returns the source record for a new clone of `size_bytes`, given that of its CreateVolumeRequest.
 Result<proto::VolumeSource> resolve_source(const ReplicatedState& state, const proto::VolumeSource& requested,
                                            uint64_t size_bytes);

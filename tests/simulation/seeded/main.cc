@@ -128,6 +128,7 @@ int main(int argument_count, char** arguments) {
                                                                {"snapshots", kSnapshots},
                                                                {"clones", kClones},
                                                                {"exclusive", kExclusive},
+                                                               {"encryption", kEncryption},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};

@@ -161,6 +161,10 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       plan_second_volume(scenario, random);
       scenario.has_snapshots = true;
       return;
+    case Focus::kEncryption:
+      apply_focus(scenario, Focus::kSnapshots, random);
+      for (PoolOptions& pool : scenario.pools) pool.is_encrypted = true;
+      return;
     case Focus::kClones:
       plan_second_volume(scenario, random);
       scenario.has_snapshots = random.draw_bool(0.5);
@@ -413,6 +417,7 @@ std::string describe_scenario(const Scenario& scenario) {
   if (scenario.has_snapshots) text += " snapshots";
   if (scenario.clone_count > 0) text += fmt::format(" clone_count={}", scenario.clone_count);
   if (scenario.has_exclusive_volume) text += " exclusive";
+  if (scenario.pools[0].is_encrypted) text += " encrypted";
   if (scenario.has_front_ends) text += " front_ends";
   if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;

@@ -16,8 +16,12 @@ constexpr uint64_t kDataBytes = 3 * kMiB;
 class Clones : public testing::Test {
  protected:
   explicit Clones(uint32_t copy_count = 3, ServerHardware hardware = {})
-      : cluster({.rack_count = 3, .servers_per_rack = 2, .configure_server = [hardware](size_t /*index*/, server::ServerOptions& /*options*/, ServerHardware& configured) { configured = hardware; }}),
-        pool_id(cluster.create_pool({.capacity_bytes = 64 * kMiB, .iops = 100, .p99 = 200ms, .copy_count = copy_count, .volume_bytes = 0})) {
+      : cluster({.rack_count = 3,
+                 .servers_per_rack = 2,
+                 .configure_server = [hardware](size_t /*index*/, server::ServerOptions& /*options*/,
+                                                ServerHardware& configured) { configured = hardware; }}),
+        pool_id(cluster.create_pool(
+            {.capacity_bytes = 64 * kMiB, .iops = 100, .p99 = 200ms, .copy_count = copy_count, .volume_bytes = 0})) {
     EXPECT_OK(cluster.run_task(admin.create_volume("db", "image", kImageBytes)));
     write_bytes("image", 0, kDataBytes, 1);
     contents["image"].resize(kImageBytes);
@@ -266,7 +270,8 @@ class ClonesInAnotherPool : public Clones {
     return cluster.run_task(admin.get_snapshot(get_snapshot_name("image")))->record.foreign_clones_size();
   }
 
-  PoolId clone_pool_id = cluster.create_pool({.name = "vms", .capacity_bytes = 16 * kMiB, .iops = 100, .p99 = 200ms, .volume_bytes = 0});
+  PoolId clone_pool_id =
+      cluster.create_pool({.name = "vms", .capacity_bytes = 16 * kMiB, .iops = 100, .p99 = 200ms, .volume_bytes = 0});
 };
 
 TEST_F(ClonesInAnotherPool, AreUsableAtOnceAndOutliveThePoolOfTheirSource) {

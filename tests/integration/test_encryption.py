@@ -125,6 +125,11 @@ def test_unaligned_writes_trims_snapshots_and_changed_blocks(fleet: Fleet) -> No
             assert handle.pread(VOLUME_BYTES, 0) == expected
             assert handle.pread(9, MIB + 3) == expected[MIB + 3 : MIB + 12]
     assert "cannot be cloned" in fleet.cli.run_unchecked("volume", "clone", "db/disk@first", "db/clone").stderr
+    fleet.cli.run("pool", "create", "open", f"--capacity={2 * VOLUME_BYTES}", "--iops=100", "--p99=5s")
+    fleet.cli.run("volume", "create", "open/disk", "--size=1MiB")
+    fleet.cli.run("snapshot", "create", "open/disk@first")
+    for names in (("db/disk@first", "open/clone"), ("open/disk@first", "db/clone")):
+        assert "is encrypted, and cannot" in fleet.cli.run_unchecked("volume", "clone", *names).stderr
     extents = run_client("nbdinfo", "--map=qemu:dirty-bitmap:first", fleet.get_uri("db/disk@second", "second"))
     assert [line.split()[:2] for line in extents.splitlines() if "dirty" in line] == [[str(MIB), str(BLOCK_BYTES)]]
 

@@ -97,6 +97,7 @@ def check_clone_operations(api: ApiClient, snapshot_path: str) -> None:
     api.send_request("PUT", f"{snapshot_path}/clones/copy", {"max_iops": 50}, expected_status=201)
     api.send_request("PUT", f"{snapshot_path}/clones/copy", expected_status=200)
     api.send_request("PUT", f"{snapshot_path}/clones/disk", expected_status=409)
+    api.send_request("PUT", f"{snapshot_path}/clones/copy?pool=other", expected_status=404)
     clone = api.send_request("GET", path)
     assert (clone["source"], clone["source_state"], clone["max_iops"]) == ("db/disk@first", "linked", 50)
     api.send_request("DELETE", snapshot_path, expected_status=409)

@@ -104,6 +104,8 @@ def test_token_of_a_pool_permits_only_its_volumes_and_snapshots(fleet: Fleet) ->
     assert [entry["name"] for entry in tenant.send_request("GET", "pools/acme/snapshots")[1]] == ["acme/new@daily"]
     assert [entry["size_bytes"] for entry in tenant.send_request("GET", "pools/acme/usage")[1]] == [2 * MIB]
     assert tenant.send_request("PUT", "pools/acme/volumes/new/snapshots/daily/clones/copy")[0] == 201
+    assert tenant.send_request("PUT", "pools/acme/volumes/new/snapshots/daily/clones/copy?pool=other")[0] == 403
+    assert "copy" not in [volume["volume"] for volume in fleet.cli.run_json("volume", "list", "other")]
 
     reader = HttpClient(address, fleet.cli.run("secret", "token", "--pool", "acme", "--read-only").strip())
     assert reader.send_request("GET", "pools/acme/volumes")[0] == 200

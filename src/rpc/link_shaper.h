@@ -2,7 +2,9 @@
 
 #include <atomic>
 #include <boost/intrusive/set.hpp>
+#include <functional>
 #include <memory>
+#include <string>
 
 #include "base/task.h"
 #include "runtime/condition.h"
@@ -21,8 +23,8 @@ struct LinkOptions {
   std::shared_ptr<LinkIdleTimes> idle_times;
   // The clock of `idle_times`, which must outlive the endpoint. Null: that of the endpoint.
   const Scheduler* host_clock = nullptr;
-  // Also counts the connections that are Stream::is_local(). For the simulator, which reports that to avoid TLS.
-  bool counts_local_streams = false;
+  // Replaces Stream::is_local(), which the simulator reports for all connections to avoid TLS.
+  std::function<bool(const std::string& peer_address)> is_on_same_host;
 };
 
 // Keeps the queue of one direction of a host's link short, so that transfers wait here, where they have an order.

@@ -59,7 +59,10 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   }
   stream_ = std::move(result->stream);
   stream_->set_handler(*this);
-  if (host_link_ != nullptr && !host_link_->options.counts_local_streams && stream_->is_local()) host_link_ = nullptr;
+  if (host_link_ != nullptr) {
+    const auto& is_on_same_host = host_link_->options.is_on_same_host;
+    if (is_on_same_host ? is_on_same_host(stream_->get_peer_address()) : stream_->is_local()) host_link_ = nullptr;
+  }
   while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
   if (role_ == HandshakeRole::kClient) {
     const TimePoint now = scheduler_.get_time();

@@ -93,10 +93,14 @@ void SimulatedCluster::refresh_join_addresses() {
   admin_.emplace(admin_process_, *admin_endpoint_, join_addresses_);
 }
 
-rpc::LinkOptions SimulatedCluster::get_link_options(const std::string& rack) {
+rpc::LinkOptions SimulatedCluster::get_link_options(const std::string& process_name, const std::string& rack) {
   std::shared_ptr<rpc::LinkIdleTimes>& idle_times = link_idle_times_by_rack_[rack];
   if (!idle_times) idle_times = std::make_shared<rpc::LinkIdleTimes>();
-  return {options_.declared_link_bytes_per_second, idle_times, &simulation_, /*counts_local_streams=*/true};
+  rack_by_process_name_[process_name] = rack;
+  return {options_.declared_link_bytes_per_second, idle_times, &simulation_, [this, rack](const Address& address) {
+            const auto entry = rack_by_process_name_.find(address.substr(0, address.find(':')));
+            return entry != rack_by_process_name_.end() && entry->second == rack;
+          }};
 }
 
 SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
@@ -108,7 +112,7 @@ SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
                                 .listen_address = make_server_address(server_index),
                                 .join_addresses = join_addresses_,
                                 .secret = secret_,
-                                .link = get_link_options(rack),
+                                .link = get_link_options(make_server_name(server_index), rack),
                                 .host_id = static_cast<uint32_t>(kFirstHostId + server_index),
                                 .write_cost = options_.write_cost};
   options.factories.make_task_runner = client::make_server_task_runner;
@@ -122,9 +126,10 @@ SimulatedServer& SimulatedCluster::add_server(const std::string& rack) {
 }
 
 SimulatedGateway& SimulatedCluster::add_gateway() {
+  const std::string name = fmt::format("gateway-{}", gateways_.size());
   gateways_
-      .emplace_back(simulation_, fmt::format("gateway-{}", gateways_.size()), secret_, join_addresses_,
-                    get_link_options(fmt::format("rack-{}", gateways_.size())))
+      .emplace_back(simulation_, name, secret_, join_addresses_,
+                    get_link_options(name, fmt::format("rack-{}", gateways_.size())))
       .start();
   return gateways_.back();
 }

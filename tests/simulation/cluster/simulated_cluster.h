@@ -111,12 +111,13 @@ class SimulatedCluster {
   Result<Block> read_block(PoolId pool_id, uint64_t block_index, size_t gateway_index = 0);
 
  private:
-  rpc::LinkOptions get_link_options(const std::string& rack);
+  rpc::LinkOptions get_link_options(const std::string& process_name, const std::string& rack);
   Task<> initialize_cluster();
   void wait_for_servers(absl::FunctionRef<bool(const membership::Membership&)> is_ready);
 
   ClusterOptions options_;
   std::map<std::string, std::shared_ptr<rpc::LinkIdleTimes>> link_idle_times_by_rack_;
+  std::map<std::string, std::string> rack_by_process_name_;
   Simulation simulation_;
   rpc::ClusterSecret secret_;
   std::vector<Address> join_addresses_;

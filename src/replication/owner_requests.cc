@@ -211,7 +211,8 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
     // A deferrable write makes no request of the device.
     if (!write.is_deferrable) {
       permit = co_await store.acquire_permit(get_io_class(header), /*is_write=*/true,
-                                             has_data ? piece.size() * kBlockBytes : 0, header.volume_id);
+                                             has_data ? piece.size() * kBlockBytes : 0, header.volume_id,
+                                             (header.probe_flags & RequestHeader::kUrgent) != 0);
       if (!permit.ok()) co_return absl::UnavailableError(permit.status().message());
     }
     permit_time = member.get_context().runtime.get_time();

@@ -48,9 +48,9 @@ class ShapedStore {
   Task<Status> run_with_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count, Task<Status> operation);
 
   Task<Result<shaper::Permit>> acquire_permit(shaper::IoClass io_class, bool is_write, uint64_t byte_count,
-                                              VolumeId volume_id = {}) {
-    return shaper_.acquire_permit(
-        {pool_id_, io_class, byte_count, is_write, is_repair_urgent_, volume_id, relieves_standby_});
+                                              VolumeId volume_id = {}, bool is_urgent = false) {
+    is_urgent |= io_class == shaper::IoClass::kRepair && is_repair_urgent_;
+    return shaper_.acquire_permit({pool_id_, io_class, byte_count, is_write, is_urgent, volume_id, relieves_standby_});
   }
 
  private:

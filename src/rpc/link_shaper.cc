@@ -21,6 +21,9 @@ constexpr Duration kLimitScale = 5ms;
 constexpr Duration kMinLimit = 200us;
 constexpr Duration kMaxLimit = 4ms;
 constexpr Duration kPieceTime = 2ms;
+// A transfer that still waits this long before its deadline will miss it. It then lets kLateDeferral of others pass.
+constexpr Duration kMinCompletionTime = 2ms;
+constexpr Duration kLateDeferral = 20ms;
 // Between two starts, while the backlog stays above the limit.
 constexpr Duration kMaxOverdueInterval = 10ms;
 constexpr Duration kMaxBackgroundInterval = 100ms;
@@ -69,7 +72,7 @@ Duration LinkShaper::get_backlog() const {
 }
 
 bool LinkShaper::has_turn(TimePoint deadline) const {
-  if (!transfers_.empty() && transfers_.begin()->deadline <= deadline) return false;
+  if (!transfers_.empty() && transfers_.begin()->order <= deadline) return false;
   const Duration backlog = get_backlog();
   return backlog <= kMinLimit || backlog <= get_backlog_limit(scheduler_, deadline);
 }
@@ -77,13 +80,25 @@ bool LinkShaper::has_turn(TimePoint deadline) const {
 Task<> LinkShaper::wait_for_turn(TimePoint deadline) {
   if (has_turn(deadline)) co_return;
   if (transfers_.empty()) progress_time_ = scheduler_.get_time();
-  WaitingTransfer transfer{{}, deadline, Condition(scheduler_)};
+  WaitingTransfer transfer{{}, deadline, deadline, Condition(scheduler_)};
   if (transfers_.insert(transfer) == transfers_.begin()) timer_.post();
   co_await transfer.started.wait();
 }
 
+// In strict order of deadlines, a burst would also make the requests late that arrive while it drains.
+void LinkShaper::defer_late_transfers() {
+  const TimePoint limit = scheduler_.get_time() + kMinCompletionTime;
+  while (transfers_.begin()->order == transfers_.begin()->deadline && transfers_.begin()->deadline < limit) {
+    WaitingTransfer& transfer = *transfers_.begin();
+    transfer.unlink();
+    transfer.order += kLateDeferral;
+    transfers_.insert(transfer);
+  }
+}
+
 void LinkShaper::start_next_transfer() {
   if (transfers_.empty()) return;
+  defer_late_transfers();
   WaitingTransfer& transfer = *transfers_.begin();
   const TimePoint now = scheduler_.get_time();
   const TimePoint latest_time = transfer.deadline == kBackground

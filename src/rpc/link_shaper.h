@@ -64,13 +64,15 @@ class LinkShaper {
 
   struct WaitingTransfer : TimerSetHook {
     TimePoint deadline;
+    TimePoint order;  // The deadline, or later once the transfer is about to miss it.
     Condition started;
     friend bool operator<(const WaitingTransfer& left, const WaitingTransfer& right) {
-      return left.deadline < right.deadline;
+      return left.order < right.order;
     }
   };
 
   void publish_bytes();
+  void defer_late_transfers();
   void start_next_transfer();
 
   Scheduler& scheduler_;

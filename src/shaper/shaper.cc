@@ -137,7 +137,7 @@ class DeadlineShaper final : public Shaper {
       count_delivery();
       co_return issue_permit(0s);
     }
-    if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
+    if (const Duration delay = request.is_urgent ? 0s : get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
       co_await join_write_batch(now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
       count_delivery();

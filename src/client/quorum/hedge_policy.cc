@@ -95,9 +95,10 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       policy_(policy),
       route_(route),
       options_(options),
-      delay_(policy.choose_hedge_delay(route, options) + route.get_link_backlog()),
+      delay_(policy.choose_hedge_delay(route, options)),
+      initial_link_backlog_(route.get_link_backlog()),
       start_time_(scheduler.get_time()),
-      next_time_(start_time_ + delay_),
+      next_time_(start_time_ + delay_ + initial_link_backlog_),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {
   if (options.is_above_budget) return;
   policy.record_request();
@@ -115,37 +116,38 @@ MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
   return saturated;
 }
 
-MemberSet HedgeTimer::find_silent_links(MemberSet pending) const {
+MemberSet HedgeTimer::find_silent_links(MemberSet pending, Duration link_backlog) const {
   // Below one step, so that the ping of the previous step counts.
-  const Duration timeout =
-      route_.get_link_backlog() +
-      route_.get_round_trip().extend_delay(policy_.get_min_hedge_delay() * 3 / 4, rpc::kHedgeRoundTripCount);
+  const Duration timeout = link_backlog + route_.get_round_trip().extend_delay(policy_.get_min_hedge_delay() * 3 / 4,
+                                                                               rpc::kHedgeRoundTripCount);
   for (const size_t index : MemberIndices(pending))
     pending[index] = route_.get_channel(index).get_ping_age() >= timeout;
   return pending & ~route_.find_unresponsive(kCertainSilence);
 }
 
-MemberSet HedgeTimer::advance(MemberSet pending) {
+MemberSet HedgeTimer::advance(MemberSet pending, bool has_reply) {
+  const Duration delay = has_reply ? delay_ : delay_ + initial_link_backlog_;
+  const Duration link_backlog = has_reply ? 0s : route_.get_link_backlog();
   const Duration elapsed_time = get_elapsed_time();
   const bool can_meet_target = !options_.is_above_budget && elapsed_time < 2 * policy_.get_hedge_delay();
   next_time_ = scheduler_.get_time() +
-               (can_meet_target ? policy_.get_min_hedge_delay() : std::clamp(elapsed_time, delay_, kMaxRetryInterval));
-  if (elapsed_time < delay_) next_time_ = std::min(next_time_, start_time_ + delay_);
+               (can_meet_target ? policy_.get_min_hedge_delay() : std::clamp(elapsed_time, delay, kMaxRetryInterval));
+  if (elapsed_time < delay) next_time_ = std::min(next_time_, start_time_ + delay);
 
   // Above its rate, a ping may wait behind the pool's own data.
-  const MemberSet silent =
-      options_.is_above_rate || options_.is_above_budget ? MemberSet() : find_silent_links(pending);
+  const bool may_be_queued = options_.is_above_budget || (options_.is_above_rate && !has_reply);
+  const MemberSet silent = may_be_queued ? MemberSet() : find_silent_links(pending, link_backlog);
   const bool is_late = elapsed_time >= rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median();
   for (const size_t index : MemberIndices(is_late ? pending : MemberSet())) route_.get_channel(index).maybe_ping();
-  const bool may_hedge = !options_.is_above_budget && silent.count() <= kMaxSilentLinks &&
-                         route_.get_link_backlog() <= policy_.get_min_hedge_delay();
+  const bool may_hedge =
+      !options_.is_above_budget && silent.count() <= kMaxSilentLinks && link_backlog <= policy_.get_min_hedge_delay();
   MemberSet newly_silent = silent & ~silent_members_;
   if (newly_silent.any() && !(may_hedge && policy_.try_spend_hedge(HedgeCause::kSilentLink))) newly_silent.reset();
   silent_members_ = (silent_members_ & pending) | newly_silent;
   late_members_ =
       (late_members_ & pending) | silent_members_ | policy_.find_late_members(route_, route_.get_all(), options_);
 
-  if ((pending & ~late_members_).any() && is_late && elapsed_time >= delay_ &&
+  if ((pending & ~late_members_).any() && is_late && elapsed_time >= delay &&
       (elapsed_time >= kUnconditionalHedgeTime || (may_hedge && policy_.try_spend_hedge(HedgeCause::kSlowMember)))) {
     late_members_ |= pending;
   }

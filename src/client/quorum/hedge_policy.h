@@ -15,6 +15,7 @@ struct RequestOptions {
   // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
   bool is_above_rate = false;
   bool is_paced = false;  // See traffic::VolumeBudget::Ticket.
+  bool has_waited_for_link = false;
   double io_units = 1;
   Version first_skipped = kMaxVersion;     // A read asks for what the writes from this version on have replaced.
   traffic::RequestTrace* trace = nullptr;  // Null except for the reads and writes of tenants.
@@ -66,16 +67,18 @@ class HedgeTimer {
   [[nodiscard]] MemberSet find_saturated_members(MemberSet pending) const;
   // Call at get_next_time(), with the members that have not answered. Returns those whose links have just fallen
   // silent, which a lost or delayed packet would explain. They should get a duplicate on their backup links.
-  MemberSet advance(MemberSet pending);
+  // `has_reply` shows that the request has left this host, so that no queue here explains the silence of the others.
+  MemberSet advance(MemberSet pending, bool has_reply);
 
  private:
-  [[nodiscard]] MemberSet find_silent_links(MemberSet pending) const;
+  [[nodiscard]] MemberSet find_silent_links(MemberSet pending, Duration link_backlog) const;
 
   Scheduler& scheduler_;
   HedgePolicy& policy_;
   const ShardRoute& route_;
   const RequestOptions& options_;
   Duration delay_;
+  Duration initial_link_backlog_;
   TimePoint start_time_;
   TimePoint next_time_;
   MemberSet late_members_;

@@ -7,6 +7,7 @@ using replication::ReplyStatus;
 
 static_assert(replication::kMaxMembers <= ReplyReceiver::kWriteFlag);
 constexpr Duration kMaxTimedSendDelay = 100us;
+constexpr Duration kMinUrgentSendDelay = 500us;
 
 }  // namespace
 
@@ -27,6 +28,7 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
     header_.probe_flags |= replication::RequestHeader::kPriorVersions;
     trailer_ = to_text(get_object_bytes(options.first_skipped));
   }
+  if (options.has_waited_for_link && !options.is_paced) header_.probe_flags |= replication::RequestHeader::kUrgent;
   if (options.is_above_budget) header_.flags |= replication::RequestHeader::kAboveBudget;
   if (ownership.get_runtime().is_polling_requested()) header_.flags |= replication::RequestHeader::kPolled;
 }
@@ -72,6 +74,7 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
                                 const Buffer& data) {
   header_.request_id = first_request_id_ + member_index;
   const Duration send_delay = ownership_.get_state().gateway.router.get_receiver_age(first_request_id_);
+  if (send_delay >= kMinUrgentSendDelay) header_.probe_flags |= replication::RequestHeader::kUrgent;
   if (is_timed_ && send_delay < kMaxTimedSendDelay && !is_deferrable()) header_.request_id |= kTimedFlag;
   if (send_delay < kStallTime && !is_deferrable()) header_.request_id |= kPromptFlag;
   if (header_.type == replication::FrameType::kWrite && !is_deferrable()) {

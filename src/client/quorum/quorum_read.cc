@@ -96,7 +96,7 @@ bool QuorumRead::advance_state() {
 
 bool QuorumRead::handle_timeout() {
   if (is_delegated_) {
-    timer_.advance({});
+    timer_.advance({}, /*has_reply=*/false);
   } else if (route_.has_timed_out(options_.deadline)) {
     return finish_read(
         absl::DeadlineExceededError(fmt::format("shard {} has no read quorum{}", route_.get_config().shard_index(),
@@ -318,7 +318,7 @@ bool QuorumRead::should_exclude_corrupt_holders(MemberSet late) const {
 }
 
 void QuorumRead::retry_members() {
-  const MemberSet silent = timer_.advance(get_pending());
+  const MemberSet silent = timer_.advance(get_pending(), reported_.any());
   data_requests_.duplicate_requests(silent);
   probes_.duplicate_requests(silent);
   const MemberSet failed = data_requests_.get_failed() | probes_.get_failed();

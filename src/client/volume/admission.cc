@@ -65,8 +65,9 @@ std::optional<Task<>> Admission::run_stage() {
     case Stage::kLink:
       stage_ = Stage::kDeadline;
       if (rpc::HostLink* const link = pool_.get_host_link(); link != nullptr && is_write() && !is_blocked()) {
-        if (const TimePoint deadline = get_link_deadline(); !link->outgoing.has_turn(deadline))
-          return link->outgoing.wait_for_turn(deadline);
+        const TimePoint deadline = get_link_deadline();
+        options_.has_waited_for_link = !link->outgoing.has_turn(deadline);
+        if (options_.has_waited_for_link) return link->outgoing.wait_for_turn(deadline);
       }
       [[fallthrough]];
     case Stage::kDeadline:

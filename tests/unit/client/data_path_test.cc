@@ -222,6 +222,25 @@ TEST_P(JitteryNetwork, DelayedPacketsRarelyDelayConcurrentWritesToSlowDevices) {
   EXPECT_LT(late_count, 30);
 }
 
+// After the first writes, the pool stays half a second of its budget ahead of its promised rate.
+TEST_P(JitteryNetwork, DelayedPacketsRarelyDelayAPoolThatUsesItsWholePromise) {
+  target_iops = 30;  // Each write costs 3.
+  create_shard(3, GetParam());
+  Gateway& gateway = add_gateway();
+  for (int index = 0; index < 5; ++index) ASSERT_OK(write_blocks(gateway, 0, 1));
+  simulation.get_network().get_conditions().delay_probability = 0.005;
+  simulation.get_network().get_conditions().max_extra_delay = 90ms;
+  int late_count = 0;
+  TimePoint start_time = simulation.get_time();
+  for (int index = 0; index < 2000; ++index) {
+    start_time += 100ms;
+    simulation.advance_time(std::max(Duration(), start_time - simulation.get_time()));
+    ASSERT_OK(write_blocks(gateway, 0, index % 200));
+    late_count += simulation.get_time() - start_time > 10ms;
+  }
+  EXPECT_LT(late_count, 15);
+}
+
 TEST_F(DataPath, OnlyAnActiveVolumeRenewsItsEpochBeforeItsNextRequest) {
   create_shard(3, 1);
   Gateway& gateway = add_gateway();

@@ -198,7 +198,7 @@ int ShardFixture::read_block(Gateway& gateway, uint64_t block) {
 proto::PoolLayout ShardFixture::make_layout() const {
   proto::PoolLayout layout;
   layout.set_pool_id(to_number(kPoolId));
-  layout.mutable_target()->set_iops(10'000);
+  layout.mutable_target()->set_iops(target_iops);
   layout.mutable_target()->set_p99_us(10'000);
   layout.mutable_target()->set_copies(config.copies());
   *layout.add_shards() = config;

@@ -93,8 +93,9 @@ class ShardFixture : public testing::Test {
   simulation::Simulation simulation{1};
   proto::ShardConfig config;
   uint64_t device_bytes = 32 * kMiB;  // Of the servers of create_shard().
-  Status layout_status;               // An error replaces the answers to layout requests.
-  VolumeId volume_id{1};              // Of the next gateway.
+  uint64_t target_iops = 10'000;
+  Status layout_status;   // An error replaces the answers to layout requests.
+  VolumeId volume_id{1};  // Of the next gateway.
   std::deque<Server> servers;
   std::deque<Gateway> gateways;
 

@@ -51,6 +51,18 @@ TEST_F(LinkShaperTest, StartsTheEarliestDeadlineFirstAcrossProcesses) {
   EXPECT_THAT(labels, testing::ElementsAre(1, 2, 3, 4, 5));
 }
 
+TEST_F(LinkShaperTest, LateTransfersLetOthersMeetTheirDeadlines) {
+  for (int index = 0; index < 20; ++index) tasks.spawn(send_transfer(first, get_deadline(10ms), 0));
+  simulation.advance_time(7ms);
+  tasks.spawn(send_transfer(first, get_deadline(10ms), 1));
+  tasks.spawn(send_transfer(first, get_deadline(100ms), 2));
+  simulation.advance_time(3ms);
+  EXPECT_THAT(labels, testing::Contains(1));
+  simulation.advance_time(20ms);
+  ASSERT_EQ(labels.size(), 22);
+  EXPECT_EQ(labels.back(), 2);
+}
+
 TEST_F(LinkShaperTest, BackgroundTransfersFillTheLinkAndDelayNoStrictRequest) {
   for (LinkShaper* shaper : {&first, &first, &second, &second}) tasks.spawn(send_background_transfers(*shaper));
   for (int index = 0; index < 10'000; ++index) {

@@ -231,21 +231,22 @@ TEST(Shaper, KeepsADeviceBusyWhoseLatencyIsHigherThanDeclared) {
   EXPECT_GT(get_iops(latencies), 900);
 }
 
-TEST(Shaper, ReleasesWritesTogetherOnlyOnABusyDevice) {
-  for (const bool is_busy : {false, true}) {
+TEST(Shaper, ReleasesWritesTogetherOnlyOnABusyDeviceAndUnlessTheyAreUrgent) {
+  for (const auto [is_busy, is_urgent] : {std::pair(false, false), {true, false}, {true, true}}) {
     ShapedDevice device;
     if (is_busy) device.start_closed_loop(kOtherPool, IoClass::kScrub, 4);
     device.simulation.advance_time(5s);
     std::set<TimePoint> permit_times;
     for (int index = 0; index < 3; ++index) {
       device.tasks.spawn([&]() -> Task<> {
-        EXPECT_OK(co_await device.shaper->acquire_permit({kStrictPool, IoClass::kWithinBudget, kBlockBytes, true}));
+        EXPECT_OK(co_await device.shaper->acquire_permit(
+            {kStrictPool, IoClass::kWithinBudget, kBlockBytes, true, is_urgent}));
         permit_times.insert(device.process.get_time());
       });
       device.simulation.advance_time(300us);
     }
     device.simulation.advance_time(3ms);
-    EXPECT_EQ(permit_times.size(), is_busy ? 1 : 3);
+    EXPECT_EQ(permit_times.size(), is_busy && !is_urgent ? 1 : 3);
   }
 }
 

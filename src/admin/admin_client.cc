@@ -1,6 +1,5 @@
 #include "admin/admin_client.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -104,20 +103,20 @@ std::pair<std::string, std::string> split_unique_id(const std::string& volume_na
 Status resolve_unique_id(const proto::PoolRef& pool, auto& request) {
   const auto [name, unique_id] = split_unique_id(request.name());
   if (unique_id.empty()) return absl::OkStatus();
-  uint32_t volume_id = 0;
-  if (!absl::SimpleAtoi(unique_id.substr(unique_id.find('-') + 1), &volume_id) ||
-      unique_id != make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume_id})) {
+  const auto ids = parse_unique_volume_id(unique_id);
+  if (!ids || ids->first != PoolId{pool.pool_id()}) {
     return absl::NotFoundError(fmt::format("volume {}/{} does not exist", pool.name(), request.name()));
   }
   request.set_name(name);
-  request.set_volume_id(volume_id);
+  request.set_volume_id(to_number(ids->second));
   return absl::OkStatus();
 }
 
 }  // namespace
 
-proto::PoolTarget make_target(const TargetChange& fields) {
+proto::PoolTarget make_target(const TargetChange& fields, bool is_encrypted) {
   proto::PoolTarget target;
+  target.set_is_encrypted(is_encrypted);
   target.set_capacity_bytes(fields.capacity_bytes());
   target.set_iops(fields.iops());
   target.set_p99_us(fields.p99_us());
@@ -160,7 +159,10 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
   co_return response;
 }
 
-// For admin_client_snapshots.cc.
+// For admin_client_clones.cc and admin_client_snapshots.cc.
+template Task<Result<proto::FlattenVolumeRequest::Response>> AdminClient::call_manager(std::string,
+                                                                                       proto::FlattenVolumeRequest,
+                                                                                       std::string*);
 template Task<Result<proto::CreateSnapshotRequest::Response>> AdminClient::call_manager(std::string,
                                                                                         proto::CreateSnapshotRequest,
                                                                                         std::string*);
@@ -249,7 +251,10 @@ Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, prot
   if (!existing.ok()) co_return existing.status();
   if (existing->target().SerializeAsString() == target.SerializeAsString()) co_return CreateOutcome::kAlreadyExists;
   co_return absl::AlreadyExistsError(
-      fmt::format("pool '{}' already exists with another target: change its target instead", pool_name));
+      existing->target().is_encrypted() == target.is_encrypted()
+          ? fmt::format("pool '{}' already exists with another target: change its target instead", pool_name)
+          : fmt::format("pool '{}' already exists, and is {}encrypted", pool_name,
+                        target.is_encrypted() ? "not " : ""));
 }
 
 Task<Status> AdminClient::send_pool_creation(proto::CreatePoolRequest request, std::string* warning) {
@@ -310,7 +315,8 @@ Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string po
 Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool});
+  std::vector<proto::PoolStatus> statuses =
+      co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool}, {.waits_for_late_manager = true});
   co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
   co_return statuses.front();
 }
@@ -372,8 +378,10 @@ Task<Result<std::vector<proto::PoolEvent>>> AdminClient::list_pool_events(std::s
 
 Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, std::string volume_name,
                                                        uint64_t size_bytes, std::string* warning,
-                                                       proto::VolumeSettings settings) {
+                                                       proto::VolumeSettings settings,
+                                                       std::optional<proto::VolumeSource> source) {
   proto::CreateVolumeRequest request;
+  if (source) *request.mutable_source() = *source;
   *request.mutable_settings() = settings;
   request.set_name(volume_name);
   request.set_size_bytes(size_bytes);
@@ -383,6 +391,13 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
   if (!absl::IsAlreadyExists(status)) co_return status;
   const Result<VolumeInfo> volume = co_await get_volume(pool_name, volume_name);
   if (!volume.ok()) co_return status;
+  if (const proto::VolumeSource existing = volume->source.value_or(proto::VolumeSource());
+      existing.snapshot_id() != request.source().snapshot_id() ||
+      existing.volume_name() != request.source().volume_name()) {
+    co_return absl::AlreadyExistsError(
+        fmt::format("volume '{}/{}' already exists, and is {}", pool_name, volume_name,
+                    volume->source ? "a clone of " + format_source_name(*volume) : "no clone"));
+  }
   if ((settings.has_max_iops() && settings.max_iops() != volume->max_iops) ||
       (settings.has_max_bandwidth() && settings.max_bandwidth() != volume->max_bandwidth)) {
     co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with {}", pool_name, volume_name,

@@ -4,6 +4,7 @@
 
 #include "base/task_scope.h"
 #include "base/throttle.h"
+#include "pool/keys.pb.h"
 #include "pool/manager/auction_runner.h"
 #include "pool/manager/capacity_admission.h"
 #include "pool/manager/change_confirmation.h"
@@ -70,6 +71,8 @@ class Manager {
   ResponseTask<proto::ReduceGrantsRequest> handle_request(proto::ReduceGrantsRequest request);
   ResponseTask<proto::ChangeWriterRequest> handle_request(proto::ChangeWriterRequest request);
   ResponseTask<proto::ReleaseVolumeRequest> handle_request(proto::ReleaseVolumeRequest request);
+  ResponseTask<proto::RegisterKeyRequest> handle_request(proto::RegisterKeyRequest request);
+  ResponseTask<proto::ClassifyVolumesRequest> handle_request(proto::ClassifyVolumesRequest request);
   template <SnapshotRequest Request>
   ResponseTask<Request> handle_request(Request request) {
     if (!snapshots_) co_return absl::UnimplementedError("snapshots are not implemented in this version of fedpool");
@@ -119,6 +122,7 @@ class Manager {
   void update_settings();
   void update_roster();
   void maybe_publish_roster();
+  void publish_catalog();
   void notify_sessions();
   // Returns the server that has reported the grant.
   std::optional<ServerId> notify_grant_change(GrantId grant_id);
@@ -165,7 +169,9 @@ class Manager {
   TimePoint inherited_miss_end_time_ = TimePoint::min();
   bool has_silent_majority_ = false;
   bool has_unpolled_writes_ = false;
-  int confirmed_shard_count_ = 1;  // See confirm_shard_count().
+  int confirmed_shard_count_ = 1;   // See confirm_shard_count().
+  size_t queued_change_count_ = 0;  // The calls of commit_change() that hold or wait for the log.
+  Timer catalog_timer_{context_.server.runtime, [this] { publish_catalog(); }};
   Throttle fleet_check_throttle_{kFleetCheckInterval};
   TargetProgress target_progress_;
   std::string settings_;  // Encodes the parts of the header that concern every shard.

@@ -31,6 +31,7 @@ proto::PoolTarget PoolOptions::to_target() const {
   target.set_iops(iops);
   target.set_p99_us(p99 / 1us);
   target.set_copies(copy_count);
+  target.set_is_encrypted(is_encrypted);
   target.set_write_percent(write_percent);
   target.set_request_bytes(shaper::encode_request_bytes(request_bytes));
   return target;
@@ -129,7 +130,7 @@ SimulatedGateway& SimulatedCluster::add_gateway() {
   const std::string name = fmt::format("gateway-{}", gateways_.size());
   gateways_
       .emplace_back(simulation_, name, secret_, join_addresses_,
-                    get_link_options(name, fmt::format("rack-{}", gateways_.size())))
+                    get_link_options(name, fmt::format("rack-{}", gateways_.size())), keys_)
       .start();
   return gateways_.back();
 }

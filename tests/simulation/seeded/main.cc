@@ -126,7 +126,9 @@ int main(int argument_count, char** arguments) {
                                                                {"full_disks", kFullDisks},
                                                                {"log_devices", kLogDevices},
                                                                {"snapshots", kSnapshots},
+                                                               {"clones", kClones},
                                                                {"exclusive", kExclusive},
+                                                               {"encryption", kEncryption},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};

@@ -137,7 +137,7 @@ class DeadlineShaper final : public Shaper {
       count_delivery();
       co_return issue_permit(0s);
     }
-    if (const Duration delay = request.is_urgent ? 0s : get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
+    if (const Duration delay = get_batch_delay(*pool, tier, write_bytes, request.is_urgent); delay > 0s) {
       co_await join_write_batch(now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
       count_delivery();
@@ -269,7 +269,7 @@ class DeadlineShaper final : public Shaper {
     return may_borrow && spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
   }
 
-  [[nodiscard]] Duration get_batch_delay(const Pool& pool, Tier tier, uint64_t write_bytes) const {
+  [[nodiscard]] Duration get_batch_delay(const Pool& pool, Tier tier, uint64_t write_bytes, bool is_urgent) const {
     const double weight = std::min(1.0, (meter_.get_utilization() - kMinBatchingUtilization) /
                                             (kFullBatchingUtilization - kMinBatchingUtilization));
     if (weight <= 0 || write_bytes == 0 || write_bytes > kIoUnitBytes || tier >= kRepair ||
@@ -281,6 +281,8 @@ class DeadlineShaper final : public Shaper {
     const auto& write_backs = tiers_[kMaintenance].requests;
     const bool is_saturated = !write_backs.empty() && meter_.get_utilization() > kSaturatedUtilization &&
                               scheduler_.get_time() > last_idle_dispatch_time_ + kSaturationTime;
+    // A grant without a surcharge does not cover the cost of a lone write.
+    if (is_urgent && !is_saturated && pool.share.write_surcharge > 0) return 0s;
     const double fraction = is_saturated ? 1 : kBatchDelayFraction;
     return from_seconds(weight * std::min(fraction * slack_seconds, kMaxBatchWrites / profile_.iops));
   }

@@ -2,6 +2,7 @@
 
 #include "runtime/emulated_device.h"
 #include "shaper/write_cost.h"
+#include "shaper/write_cost.h"
 #include "simulation/runtime/device.h"
 #include "simulation/runtime/status_matchers.h"
 
@@ -234,6 +235,7 @@ TEST(Shaper, KeepsADeviceBusyWhoseLatencyIsHigherThanDeclared) {
 TEST(Shaper, ReleasesWritesTogetherOnlyOnABusyDeviceAndUnlessTheyAreUrgent) {
   for (const auto [is_busy, is_urgent] : {std::pair(false, false), {true, false}, {true, true}}) {
     ShapedDevice device;
+    device.shaper->set_share(kStrictPool, {400, 10ms, kStoreWriteSurcharge});
     if (is_busy) device.start_closed_loop(kOtherPool, IoClass::kScrub, 4);
     device.simulation.advance_time(5s);
     std::set<TimePoint> permit_times;

@@ -21,7 +21,7 @@ enum class FrameType : uint8_t {
   kPing,            // Addresses the server, not a member.
   kRelease,         // The owner gives up its epoch. No reply.
   kReleaseRequest,  // From a member to the owner: another gateway is waiting. No reply.
-  kConfigNotice,    // From a member to the owner: a new config has ended its epoch. No reply.
+  kConfigNotice,    // From a member to the owner: the ShardConfig in the trailer has ended its epoch. No reply.
   kReply,
 };
 

@@ -15,8 +15,12 @@ constexpr Duration kRestartGracePeriod = 16s;
 // Servers of one rack that fall silent within this time have failed together. A new manager notices some of them late.
 constexpr Duration kRackFailureWindow = 3s;
 constexpr Duration kEmptyPoolBiddingDelay = 250ms;
-constexpr Duration kBiddingSpreadPerServer = 6ms;
-constexpr Duration kMaxBiddingSpread = 1500ms;
+// Each start of a move costs commits, synchronizations and a fence per volume. All at once, they saturate the hosts.
+constexpr Duration kBiddingSpread = 1500ms;
+// Within a pool, they start in groups of consecutive shards, which share an auction.
+constexpr uint32_t kShardsPerGroup = 16;
+constexpr Duration kGroupInterval = 160ms;
+constexpr uint32_t kMaxGroupCount = 96;
 constexpr Duration kMaintenanceCheckInterval = 2s;
 
 // Orders the pools whose grace periods end together. The last ones find room only on slow disks, so those should have
@@ -24,9 +28,8 @@ constexpr Duration kMaintenanceCheckInterval = 2s;
 Duration compute_bidding_delay(const ReplicatedState& state, const Observations& observations) {
   const auto used_bytes = static_cast<double>(observations.used_bytes);
   const double used_fraction = std::min(1.0, used_bytes / static_cast<double>(state.get_target().capacity_bytes() + 1));
-  const Duration spread = std::min(kMaxBiddingSpread, kBiddingSpreadPerServer * (observations.server_count + 1));
   return from_seconds(to_seconds(kEmptyPoolBiddingDelay) * (1 - used_fraction)) +
-         Duration(to_number(state.get_pool_id()) % spread.count());
+         Duration(to_number(state.get_pool_id()) % kBiddingSpread.count());
 }
 
 Duration compute_grace_period(const Silence& silence) {
@@ -40,7 +43,9 @@ Duration compute_grace_period(const Silence& silence) {
 
 TimePoint compute_repair_deadline(const Silence& silence, const SilentRole& role) {
   const bool is_blocking = role.blocks_writes || role.is_reported;
-  Duration delay = role.is_standby ? kStandbyGracePeriod : compute_grace_period(silence) + silence.bidding_delay;
+  const Duration stagger =
+      silence.bidding_delay + kGroupInterval * (role.shard_index / kShardsPerGroup % kMaxGroupCount);
+  Duration delay = role.is_standby ? kStandbyGracePeriod + stagger / 2 : compute_grace_period(silence) + stagger;
   // After a stall or an overload, the answer may be queued just like the report.
   if (is_blocking || role.is_deciding_voter)
     delay = silence.is_partly_unobserved ? std::min(delay, kMinGracePeriod) : 0s;

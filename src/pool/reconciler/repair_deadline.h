@@ -33,6 +33,7 @@ struct SilentRole {
   bool blocks_writes = false;      // The responsive members are no write quorum.
   bool is_reported = false;        // A gateway's writes are waiting for it.
   bool blocks_repair = false;      // The repair of another replica cannot complete without it.
+  uint32_t shard_index = 0;
 };
 
 // Returns when the member is replaced, unless its server answers first. No other rule starts a repair for silence.

@@ -92,7 +92,8 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
                                .is_deciding_voter = is_standby && get_config().replicas_size() == 2,
                                .blocks_writes = !has_write_quorum(),
                                .is_reported = observations.blocking_grants.contains(grant_id),
-                               .blocks_repair = is_repair(get_shard().move_cause())});
+                               .blocks_repair = is_repair(get_shard().move_cause()),
+                               .shard_index = get_index()});
   if (observations.now >= deadline) return proto::MOVE_CAUSE_SILENT;
   schedule_check(deadline);
   return proto::MOVE_CAUSE_NONE;

@@ -26,7 +26,9 @@ IoThread::~IoThread() {
 
 void IoThread::run_loop(std::unique_ptr<LinuxRuntime> runtime) {
   pthread_setname_np(pthread_self(), "fedpool-io");
-  const auto channel = std::make_shared<ThreadChannel>(dynamic_cast<EventLoop&>(*runtime), requests_, responses_);
+  auto& loop = dynamic_cast<EventLoop&>(*runtime);
+  loop.get_polling_policy().set_pipelined(true);
+  const auto channel = std::make_shared<ThreadChannel>(loop, requests_, responses_);
   Condition stop_condition(*runtime);
   stop_condition_ = &stop_condition;
   runtime->run([](Condition& condition) -> Task<> { co_await condition.wait(); }(stop_condition));

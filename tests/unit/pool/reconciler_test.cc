@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "pool/manager/auction_runner.h"
+#include "pool/reconciler/repair_deadline.h"
 #include "pool/state/shard_plan.h"
 #include "replication/config_transitions.h"
 #include "simulation/runtime/status_matchers.h"
@@ -201,6 +202,20 @@ TEST_F(Reconciler, FullerPoolBidsFirst) {
   const TimePoint empty_end_time = run_pass().visits.at(0).check_time;
   get_report(2).set_used_bytes(kGiB);
   EXPECT_LT(run_pass().visits.at(0).check_time, empty_end_time);
+}
+
+TEST(RepairDeadline, WidePoolStartsAboutAHundredShardsASecondUnlessWritesAreBlocked) {
+  for (const bool is_standby : {false, true}) {
+    std::map<int64_t, int> counts_by_second;
+    for (uint32_t shard_index = 0; shard_index < 1400; ++shard_index) {
+      SilentRole role{.is_standby = is_standby, .shard_index = shard_index};
+      ++counts_by_second[compute_repair_deadline({}, role).time_since_epoch() / 1s];
+      role.blocks_writes = true;
+      ASSERT_EQ(compute_repair_deadline({}, role), TimePoint());
+    }
+    for (const auto [second, count] : counts_by_second) EXPECT_LE(count, is_standby ? 208 : 112);
+    EXPECT_LT(counts_by_second.rbegin()->first, 20);
+  }
 }
 
 TEST_F(Reconciler, ShardWithoutAWriteQuorumGetsNoGracePeriod) {

@@ -108,16 +108,11 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
 }
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
-  MemberSet saturated;
-  if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any())
-    return saturated;
+  if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any()) return {};
   Duration wait = get_elapsed_time();
   for (const size_t index : MemberIndices(pending))
     wait = std::max(wait, route_.get_channel(index).get_expected_latency());
-  const Duration limit = std::max(policy_.get_hedge_delay(), wait / kSaturationDivisor);
-  for (const size_t index : MemberIndices(route_.get_all()))
-    saturated[index] = route_.get_channel(index).is_saturated(limit);
-  return saturated;
+  return route_.find_saturated(std::max(policy_.get_hedge_delay(), wait / kSaturationDivisor));
 }
 
 MemberSet HedgeTimer::find_silent_links(MemberSet pending, Duration link_backlog) const {

@@ -71,23 +71,20 @@ void Member::apply_config(const proto::ShardConfig& config) {
   if (get_config_start(config.number() + 1).epoch <= inherited_epoch_ || !validate_config(config).ok()) return;
   auto quorum = std::make_shared<const ShardQuorum>(config);
   if (!quorum_ && !quorum->find_member(grant_id_)) return;
-  const std::string encoded_config = config.SerializeAsString();
   for (const auto& [volume_id, state] : volumes_) {
     // A gateway that has not opened an epoch under the previous config is idle.
     if (state->owner_link && replication::get_config_number(state->epoch) == config_number_)
-      notify_owner(FrameType::kConfigNotice, volume_id, *state, to_bytes(encoded_config));
+      notify_owner(FrameType::kConfigNotice, volume_id, *state);
   }
   install_config(std::move(quorum), State::kAdmitted);
 }
 
-void Member::notify_owner(FrameType type, VolumeId volume_id, const VolumeState& state, ByteSpan trailer) const {
-  send_request(*state.owner_link,
-               {.type = type,
-                .volume_id = volume_id,
-                .grant_id = grant_id_,
-                .owner_id = state.owner_id,
-                .version = get_epoch_start(state.epoch)},
-               trailer);
+void Member::notify_owner(FrameType type, VolumeId volume_id, const VolumeState& state) const {
+  send_request(*state.owner_link, {.type = type,
+                                   .volume_id = volume_id,
+                                   .grant_id = grant_id_,
+                                   .owner_id = state.owner_id,
+                                   .version = get_epoch_start(state.epoch)});
 }
 
 // The tasks of the member detect a change by the address of the quorum.

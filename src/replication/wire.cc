@@ -33,7 +33,6 @@ void send_frame(rpc::Link& link, std::initializer_list<ByteSpan> header_parts, c
 }
 
 bool parse_trailer(ByteSpan trailer, Request& request) {
-  if (request.header.type == FrameType::kConfigNotice) return true;
   const bool is_write = request.header.type == FrameType::kWrite;
   if (is_write && (request.header.probe_flags & RequestHeader::kLink) != 0) {
     uint64_t block_count = 0;

@@ -21,7 +21,7 @@ enum class FrameType : uint8_t {
   kPing,            // Addresses the server, not a member.
   kRelease,         // The owner gives up its epoch. No reply.
   kReleaseRequest,  // From a member to the owner: another gateway is waiting. No reply.
-  kConfigNotice,    // From a member to the owner: the ShardConfig in the trailer has ended its epoch. No reply.
+  kConfigNotice,    // From a member to the owner: a new config has ended its epoch. No reply.
   kReply,
 };
 
@@ -48,7 +48,7 @@ struct RequestHeader {
   static constexpr uint8_t kAboveBudget = 1;
   static constexpr uint8_t kReplicaSkipped = 2;  // To a standby: a replica will not receive this write.
   static constexpr uint8_t kQuorumMissed = 4;    // In a probe: a write is readable without a write quorum.
-  static constexpr uint8_t kFailover = 8;        // To a standby: it stands in for an unreachable or slow replica.
+  static constexpr uint8_t kFailover = 8;        // To a standby: a replica is unreachable, so the write depends on it.
   static constexpr uint8_t kPolled = 16;         // A hint: the gateway polls for the reply.
   static constexpr uint8_t kNoCopy = 32;         // The gateway knows that the member is in another rack.
   static constexpr uint8_t kAbortedWrites = 64;  // The owner's commit state has aborted writes.

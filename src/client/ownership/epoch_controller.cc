@@ -33,11 +33,10 @@ EpochController::EpochController(ShardLocator& locator, VolumeId volume_id, Writ
       read_settled_(std::move(read_settled)),
       epoch_opened_(state_.gateway.runtime),
       requests_finished_(state_.gateway.runtime) {
-  state_.gateway.router.add_owner(
-      state_.owner_id, [this](replication::FrameType type, uint64_t epoch, ByteSpan trailer) {
-        return type == replication::FrameType::kReleaseRequest ? handle_release_request(epoch)
-                                                               : handle_config_notice(epoch, trailer);
-      });
+  state_.gateway.router.add_owner(state_.owner_id, [this](replication::FrameType type, uint64_t epoch) {
+    return type == replication::FrameType::kReleaseRequest ? handle_release_request(epoch)
+                                                           : handle_config_notice(epoch);
+  });
   tasks_.spawn(run_epochs());
 }
 
@@ -94,7 +93,7 @@ Task<> EpochController::run_epochs() {
     }
     const RoutePtr route = state_.locator.get_route();
     const bool is_acquired = co_await acquire_epoch();
-    // A fence that only learns a newer config is repeated.
+    // After a notice, the first fence only learns the new config.
     if (is_acquired || route == state_.locator.get_route()) is_renewal_due_ = false;
     if (is_acquired) {
       if (!std::exchange(is_extension_expected_, false)) turn_.release();
@@ -193,9 +192,6 @@ Task<> EpochController::serve_epoch() {
   // After an interruption, this gateway completes its sent writes under another epoch before it hands over.
   const bool should_release = is_release_requested_ && !ownership_->has_ended();
   co_await wait_for_requests();
-  if (proto::ShardConfig config; config.ParseFromString(std::exchange(noticed_config_, {}))) {
-    state_.locator.apply_config(config);
-  }
   turn_renewal_.cancel_all();
   turn_.release();
   if (should_release) {
@@ -228,10 +224,9 @@ bool EpochController::is_active() const {
          !state_.gateway.endpoint.get_round_trip().is_overloaded();
 }
 
-bool EpochController::handle_config_notice(uint64_t epoch, ByteSpan encoded_config) {
+bool EpochController::handle_config_notice(uint64_t epoch) {
   if (!has_open_epoch() || epoch != ownership_->get_epoch() || !is_active()) return false;
   FEDPOOL_COVER("client.epoch_renewed_after_notice");
-  noticed_config_ = to_text(encoded_config);
   is_renewal_due_ = true;
   state_.changed.notify_all();
   return true;

@@ -52,7 +52,7 @@ class EpochController {
   void release_epoch();
   // Both return whether they act on the frame.
   bool handle_release_request(uint64_t epoch);
-  bool handle_config_notice(uint64_t epoch, ByteSpan encoded_config);
+  bool handle_config_notice(uint64_t epoch);
   // Whether a further request is likely, and the fleet has time for a fence that none needs yet.
   [[nodiscard]] bool is_active() const;
   [[nodiscard]] bool has_open_epoch() const { return is_serving_ && !ownership_->has_ended(); }
@@ -69,7 +69,6 @@ class EpochController {
   bool is_serving_ = false;
   bool is_release_requested_ = false;
   bool is_extension_expected_ = false;
-  std::string noticed_config_;   // Encoded. It is applied once the requests of the present epoch have finished.
   bool is_renewal_due_ = false;  // The next epoch is acquired even if no request waits for it.
   TimePoint request_time_ = TimePoint::min();
   Duration seal_cleanup_delay_{};

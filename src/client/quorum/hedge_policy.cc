@@ -22,8 +22,7 @@ constexpr size_t kMaxSilentLinks = 2;
 constexpr double kMaxHedgeCredit = 100;
 // A request above the budget may wait in a queue, so it is hedged later.
 constexpr int kAboveBudgetDelayFactor = 8;
-// A hedge goes only to a member whose latency is below the hedge delay, or this many times below the wait: the
-// time so far, or the latency that a pending member has reported.
+// A hedge goes only to a member whose latency is below the hedge delay, or this many times below the wait so far.
 constexpr int kSaturationDivisor = 8;
 
 }  // namespace
@@ -108,11 +107,13 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
 }
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
-  if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any()) return {};
-  Duration wait = get_elapsed_time();
-  for (const size_t index : MemberIndices(pending))
-    wait = std::max(wait, route_.get_channel(index).get_expected_latency());
-  return route_.find_saturated(std::max(policy_.get_hedge_delay(), wait / kSaturationDivisor));
+  MemberSet saturated;
+  if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any())
+    return saturated;
+  const Duration limit = std::max(policy_.get_hedge_delay(), get_elapsed_time() / kSaturationDivisor);
+  for (const size_t index : MemberIndices(route_.get_all()))
+    saturated[index] = route_.get_channel(index).is_saturated(limit);
+  return saturated;
 }
 
 MemberSet HedgeTimer::find_silent_links(MemberSet pending, Duration link_backlog) const {

@@ -56,8 +56,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
   std::optional<replication::Reply> reply = replication::parse_reply(header, std::move(payload));
   if (!reply) {
     const std::optional<replication::Request> request = replication::parse_request(header, {});
-    if (request && replication::is_sent_to_owner(request->header.type))
-      notify_owner(*link, request->header, header.subspan(sizeof(replication::RequestHeader)));
+    if (request && replication::is_sent_to_owner(request->header.type)) notify_owner(*link, request->header);
     return;
   }
   const uint64_t request_id = reply->header.request_id;
@@ -98,9 +97,9 @@ void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {
   }
 }
 
-void FrameRouter::notify_owner(rpc::Link& link, replication::RequestHeader header, ByteSpan trailer) {
+void FrameRouter::notify_owner(rpc::Link& link, replication::RequestHeader header) {
   const auto owner = owners_.find(header.owner_id);
-  if (owner != owners_.end() && owner->second(header.type, header.version.epoch, trailer)) return;
+  if (owner != owners_.end() && owner->second(header.type, header.version.epoch)) return;
   if (header.type != FrameType::kReleaseRequest) return;
   header.type = FrameType::kRelease;
   replication::send_request(link, header);

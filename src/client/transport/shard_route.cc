@@ -14,12 +14,6 @@ Duration ShardRoute::get_longest_ping_age() const {
   return age;
 }
 
-MemberSet ShardRoute::find_saturated(Duration limit) const {
-  MemberSet members;
-  for (size_t index = 0; index < channels_.size(); ++index) members[index] = channels_[index]->is_saturated(limit);
-  return members;
-}
-
 MemberSet ShardRoute::find_overloaded() const {
   MemberSet members;
   for (size_t index = 0; index < channels_.size(); ++index) members[index] = channels_[index]->is_overloaded();

@@ -56,8 +56,6 @@ class ShardRoute : public replication::ShardQuorum {
   }
 
   [[nodiscard]] Duration get_longest_ping_age() const;
-  // See PeerChannel::is_saturated().
-  [[nodiscard]] MemberSet find_saturated(Duration limit) const;
   [[nodiscard]] MemberSet find_overloaded() const;
   [[nodiscard]] MemberSet find_congested() const;
   // As find_unresponsive(), without the members whose overload explains their silence.

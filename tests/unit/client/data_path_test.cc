@@ -257,32 +257,6 @@ TEST_F(DataPath, OnlyAnActiveVolumeRenewsItsEpochBeforeItsNextRequest) {
   EXPECT_EQ(count_fences_of_next_write(1min), 1);
 }
 
-TEST_F(DataPath, RenewalAfterANoticeTakesOneFence) {
-  create_shard(3, 1);
-  Gateway& gateway = add_gateway();
-  ASSERT_OK(write_blocks(gateway, 0, 1));
-  simulation.advance_time(1s);
-  const uint64_t& segment_count = simulation.get_network().get_sent_traffic(gateway.process).segment_count;
-  const uint64_t initial_count = segment_count;
-  commit_config(replication::renew_config(config));
-  simulation.advance_time(100ms);
-  EXPECT_EQ(segment_count - initial_count, 4);
-}
-
-// A hedge may take only half of the standby's space.
-TEST_F(DataPath, StandbyUsesItsFailoverSpaceForASlowDisk) {
-  create_shard(3, 1);
-  Gateway& gateway = add_gateway();
-  limit_standby_space(3, kMiB);
-  servers[0].device.get_options().min_latency = servers[0].device.get_options().max_latency = 300ms;
-  for (uint64_t block = 0; block < 200; ++block) {
-    simulation.advance_time(100ms);
-    const TimePoint start_time = simulation.get_time();
-    ASSERT_OK(write_blocks(gateway, block, 1));
-    if (block >= 20) ASSERT_LT(simulation.get_time() - start_time, 10ms) << "block=" << block;
-  }
-}
-
 TEST_F(DataPath, WriteWithoutWriteQuorumFailsAndDoesNotBlockReads) {
   create_shard(3, 0);
   Gateway& gateway = add_gateway();

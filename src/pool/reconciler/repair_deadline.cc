@@ -17,10 +17,10 @@ constexpr Duration kRackFailureWindow = 3s;
 constexpr Duration kEmptyPoolBiddingDelay = 250ms;
 // Each start of a move costs commits, synchronizations and a fence per volume. All at once, they saturate the hosts.
 constexpr Duration kBiddingSpread = 1500ms;
-// Within a pool, they start in groups of consecutive shards, which share an auction.
-constexpr uint32_t kShardsPerGroup = 16;
-constexpr Duration kGroupInterval = 160ms;
-constexpr uint32_t kMaxGroupCount = 96;
+// Within a pool, they start in groups of consecutive shards, which share an auction and so pack well.
+constexpr uint32_t kShardsPerGroup = 64;
+constexpr Duration kGroupInterval = 640ms;
+constexpr uint32_t kMaxGroupCount = 24;
 constexpr Duration kMaintenanceCheckInterval = 2s;
 
 // Orders the pools whose grace periods end together. The last ones find room only on slow disks, so those should have

@@ -213,7 +213,7 @@ TEST(RepairDeadline, WidePoolStartsAboutAHundredShardsASecondUnlessWritesAreBloc
       role.blocks_writes = true;
       ASSERT_EQ(compute_repair_deadline({}, role), TimePoint());
     }
-    for (const auto [second, count] : counts_by_second) EXPECT_LE(count, is_standby ? 208 : 112);
+    for (const auto [second, count] : counts_by_second) EXPECT_LE(count, is_standby ? 256 : 128);
     EXPECT_LT(counts_by_second.rbegin()->first, 20);
   }
 }

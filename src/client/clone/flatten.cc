@@ -1,6 +1,7 @@
 #include "client/clone/flatten.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/test_hooks.h"
 #include "runtime/parallel.h"
@@ -24,16 +25,34 @@ struct FlattenWrite {
   std::optional<uint64_t> first_volume_block;  // Absent for zeros.
 };
 
-// Appends the writes for the inherited `blocks` of the volume, and returns where they end.
-uint64_t plan_writes(const VolumeMap& map, BlockRange blocks, bool is_zero, std::vector<FlattenWrite>& writes) {
-  if (is_zero) {
-    for (const ShardRange& range : map.map_range(blocks)) writes.push_back({range});
-    return blocks.end;
+struct FlattenPlan {
+  // Takes inherited blocks of the volume, in ascending order. Returns the end of those that it has added.
+  uint64_t add_blocks(const VolumeMap& map, BlockRange blocks, bool is_zero) {
+    if (is_zero) {
+      for (const ShardRange& range : map.map_range(blocks)) add_zeros(range);
+      return blocks.end;
+    }
+    for (; !blocks.empty() && !is_full(); blocks.begin += writes.back().target.blocks.size())
+      writes.push_back({map.map_stripe(map.clip_to_stripe(blocks)), blocks.begin});
+    return blocks.begin;
   }
-  for (; !blocks.empty() && writes.size() < kMaxPassWriteCount; blocks.begin += writes.back().target.blocks.size())
-    writes.push_back({map.map_stripe(map.clip_to_stripe(blocks)), blocks.begin});
-  return blocks.begin;
-}
+
+  // Data in one shard does not divide the zeros of the others.
+  void add_zeros(ShardRange range) {
+    const auto last = last_zero_indices.find(range.shard_index);
+    if (last != last_zero_indices.end() && writes[last->second].target.blocks.end == range.blocks.begin) {
+      writes[last->second].target.blocks.end = range.blocks.end;
+    } else {
+      last_zero_indices[range.shard_index] = writes.size();
+      writes.push_back({range});
+    }
+  }
+
+  [[nodiscard]] bool is_full() const { return writes.size() >= kMaxPassWriteCount; }
+
+  std::vector<FlattenWrite> writes;
+  std::map<uint32_t, size_t> last_zero_indices;  // Into `writes`, by shard index.
+};
 
 Task<Status> run_write(StripedVolume& volume, const FlattenWrite& planned, const RequestOrigin& origin) {
   const auto [shard_index, blocks] = planned.target;
@@ -66,23 +85,23 @@ Task<Result<uint64_t>> run_pass(StripedVolume& volume, uint64_t offset, uint64_t
   if (!extents.ok()) co_return extents.status();
   const Result<std::vector<KindExtent>> resolved = co_await volume.find_source()->resolve_kinds(offset, *extents);
   if (!resolved.ok()) co_return resolved.status();
-  std::vector<FlattenWrite> writes;
+  FlattenPlan plan;
   uint64_t end = offset;
   for (const KindExtent& extent : *resolved) {
     const BlockRange blocks{end / kBlockBytes, (end + extent.length) / kBlockBytes};
     const bool is_zero = extent.kind == EntryKind::kZeros;
     const bool is_skipped = !extent.is_inherited || (is_zero && FEDPOOL_PLANTED_BUG("clone.flatten_leaves_holes"));
-    end = (is_skipped ? blocks.end : plan_writes(volume.get_map(), blocks, is_zero, writes)) * kBlockBytes;
-    if (writes.size() >= kMaxPassWriteCount) break;
+    end = (is_skipped ? blocks.end : plan.add_blocks(volume.get_map(), blocks, is_zero)) * kBlockBytes;
+    if (plan.is_full()) break;
   }
   const auto run_planned_write = [&](size_t index) -> Task<Status> {
-    const Status status = co_await run_write(volume, writes[index], origin);
+    const Status status = co_await run_write(volume, plan.writes[index], origin);
     if (status != make_inheritance_error() && !absl::IsAborted(status)) co_return status;
     FEDPOOL_COVER("clone.flatten_repeated");
     if (!FEDPOOL_PLANTED_BUG("clone.flatten_skips_conflict")) end = offset;
     co_return absl::OkStatus();
   };
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(volume.get_pool().get_runtime(), writes.size(),
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(volume.get_pool().get_runtime(), plan.writes.size(),
                                                         kMaxConcurrentWrites, run_planned_write));
   co_return end;
 }

@@ -19,7 +19,7 @@ A clone is an ordinary volume with a `VolumeSource` record. **A live block that 
 
 **Which zero extent is inherited?** Reserving one sequence in four for "inherited", and letting every other one mean zeros, would skip fewer sequences. But the repair above would then turn an inherited block into zeros, and a member cannot read the source.
 
-**What does flattening leave?** The design copied only data, and dropped the source record. A gateway that opened the clone earlier would then have to learn of that before the source is deleted, and one that opened it later would write trims of any kind, which the first takes for holes. So flattening also stores zero extents, and the record stays. No gateway ever needs the news, and a hole whose source is gone is always an error, never zeros. A read that meets such a hole repeats once, because the flattening may have ended between its two steps. The cost is one index row per shard and 64 GiB of zeros.
+**What does flattening leave?** The design copied only data, and dropped the source record. A gateway that opened the clone earlier would then have to learn of that before the source is deleted, and one that opened it later would write trims of any kind, which the first takes for holes. So flattening also stores zero extents, and the record stays. No gateway ever needs the news, and a hole whose source is gone is always an error, never zeros. A read that meets such a hole repeats once, because the flattening may have ended between its two steps. The cost is at least one index row per shard and 64 GiB of zeros. At first each run of zeros took one write per shard: 262 s for 10 TB with 5,000 scattered blocks in 102 shards. Joining the runs within each shard made that 17 s (real, single runs, each with a killed manager).
 
 **Flattening against tenant writes.** Each write probes its blocks under the range lock, in the epoch in which it is sent, as a partial write reads them. If one is no longer inherited, the pass is repeated. That also replaces the design's rule of never resending across epochs.
 

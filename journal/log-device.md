@@ -66,10 +66,10 @@ The lead time of write-backs now grows by twice the thread's scheduling delay, u
 
 | Lead time | Late requests in the 2 s after the repair starts | In the following 11 s | Longest request |
 |---|---|---|---|
-| 1 ms | 17,539 | 95,000, until the load ends | 13 s |
+| 1 ms | 17,539 | 96,000, until the load ends | 13 s |
 | **Plus twice the mean scheduling delay** | 6,449 | 11 | 710 ms |
 | Twice the larger of the mean and the latest | 6,724 | 8 | 716 ms |
-| Four times that | 7,236 | 6 | 578 ms |
+| Four times that | 7,236 | 5 | 578 ms |
 
 The first second remains: the configs, fences and synchronizations of the repair need more than the 15% of the processors that this scenario leaves idle.
 Stalls alone (10% of the time, 10 ms each, two cores a rack) caused no lasting overload. The change has not been run on real processes on a starved host.

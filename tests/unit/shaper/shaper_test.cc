@@ -2,7 +2,6 @@
 
 #include "runtime/emulated_device.h"
 #include "shaper/write_cost.h"
-#include "shaper/write_cost.h"
 #include "simulation/runtime/device.h"
 #include "simulation/runtime/status_matchers.h"
 

@@ -6,8 +6,11 @@
 
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <sys/wait.h>
+#include <absl/strings/str_split.h>
 #include <regex>
 
+#include "base/log.h"
 #include "base/quantity.h"
 #include "replication/volume_layout.h"
 #include "runtime/parallel.h"
@@ -17,6 +20,7 @@
 #include "slo/repair_timeline.h"
 #include "slo/tenant.h"
 
+#include "base/exp.h"
 namespace fedpool::simulation {
 namespace {
 
@@ -105,6 +109,27 @@ class ScenarioRun {
       tenants_[index].start_snapshots(cluster_.get_admin(), interval * index / tenants_.size(), interval);
     }
     cluster_.advance_time(5s);
+    fmt::print(stderr, "prefill_cpu_s={}\n", clock() / CLOCKS_PER_SEC);
+    if (const char* variants = getenv("VARIANTS")) {
+      fflush(stdout);
+      bool is_child = false;
+      for (std::string variant : std::vector<std::string>(absl::StrSplit(variants, ' '))) {
+        if (pid_t pid = fork(); pid != 0) { waitpid(pid, nullptr, 0); continue; }
+        is_child = true;
+        for (std::string entry : std::vector<std::string>(absl::StrSplit(variant, ','))) putenv(strdup(("X_" + entry + (absl::StrContains(entry, '=') ? "" : "=1")).c_str()));
+        ++ex::generation;
+        freopen(fmt::format("{}.{}.txt", getenv("OUT"), variant).c_str(), "w", stdout);
+        setvbuf(stdout, nullptr, _IOLBF, 0);
+        dup2(1, 2);
+        break;
+      }
+      if (!is_child) _exit(0);
+    }
+    for (int i = 0; i < EXP(R, 0); ++i) { cluster_.get_simulation().get_random()(); for (auto& g : cluster_.get_gateways()) g.get_process().get_random()(); }
+    if (EXP(LOG, 0)) { set_log_level(EXP(LOG, 0) > 1 ? LogLevel::kDebug : LogLevel::kInfo); }
+    ex::tracing = true;
+    fmt::print("start_time={}\n", to_seconds(cluster_.get_simulation().get_time().time_since_epoch()));
+    ex::now_ms = [this, start = cluster_.get_simulation().get_time()] { return to_seconds(cluster_.get_simulation().get_time() - start) * 1000; };
     for (Tenant& tenant : tenants_) tenant.start_load(duration_);
     describe_devices();
     previous_usage_ = environment_.get_usage();
@@ -554,6 +579,7 @@ class ScenarioRun {
         const TenantWindow& window = results.windows[index];
         worst_late_fraction =
             std::max(worst_late_fraction, 1 - static_cast<double>(window.on_time_count) / window.request_count);
+        if (window.on_time_count < window.request_count) fmt::print("WIN {} {} {} {}\n", prefix, index, window.request_count - window.on_time_count, window.request_count);
         if (window.is_met()) continue;
         ++missed_count;
         ++missed_counts[index];
@@ -621,4 +647,6 @@ int main(int argc, char** argv) {
   fedpool::simulation::ScenarioRun run(options);
   run.run_load();
   run.print_report();
+  fflush(stdout);
+  _exit(0);
 }

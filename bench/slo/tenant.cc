@@ -11,6 +11,7 @@
 #include "simulation/cluster/simulated_cluster.h"
 #include "simulation/runtime/disk_image.h"
 
+#include "base/exp.h"
 namespace fedpool::simulation {
 namespace {
 
@@ -125,6 +126,7 @@ Task<> Tenant::generate_requests(Duration duration) {
 
 Task<> Tenant::run_request(TimePoint start_time, bool is_read, uint64_t offset, uint64_t length, TenantWindow& window) {
   ++in_flight_count_;
+  const Duration start_delay = runtime_.get_time() - start_time;
   Status status;
   if (is_read) {
     status = (co_await volume_->read(offset, length)).status();
@@ -134,6 +136,8 @@ Task<> Tenant::run_request(TimePoint start_time, bool is_read, uint64_t offset, 
   --in_flight_count_;
   const Duration latency = runtime_.get_time() - start_time;
   (is_read ? results_.read_latencies : results_.write_latencies).push_back(latency);
+  if (ex::tracing && (latency > p99_ || !status.ok()) && specification_.at("load").at("rate_fraction").get<double>() <= 1)
+    fmt::print("LATE {} w={} t={:.0f} p99={} gw={} {}{} lat={:.1f} start={:.1f} ok={} {}\n", pool_name_, &window - results_.windows.data(), ex::now_ms() - to_seconds(latency) * 1000, p99_ / 1ms, gateway_.get_process().get_name(), is_read ? "R" : "W", length / 1024, to_seconds(latency) * 1000, to_seconds(start_delay) * 1000, int(status.ok()), ex::last_op[&runtime_]);
   if (!status.ok()) co_return;
   ++window.success_count;
   if (latency <= p99_) ++window.on_time_count;

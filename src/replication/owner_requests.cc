@@ -12,6 +12,7 @@
 #include "replication/tail.h"
 #include "replication/writer_record.h"
 
+#include "base/exp.h"
 namespace fedpool::replication {
 namespace {
 
@@ -341,6 +342,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
   }
   const TimePoint arrival_time = member->get_context().runtime.get_time();
   std::optional<TimePoint> permit_time;
+  ex::add_server(header.owner_id, header.request_id, 'a');
   store::BlockData blocks;
   ReplyStatus status = check_epoch(*member, header);
   if (status == ReplyStatus::kOk) status = check_resumptions(*member, header);
@@ -384,6 +386,8 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
     }
   }
   const Duration latency = member->get_context().shaper.get_expected_latency(member->get_pool_id());
+  if (permit_time) ex::add_server(header.owner_id, header.request_id, 'p', 0, to_seconds(member->get_context().runtime.get_time() - *permit_time) * 1000);
+  ex::add_server(header.owner_id, header.request_id, 'd');
   send_reply(*link,
              {.status = status,
               .is_current = is_current,

@@ -1,5 +1,6 @@
 #include "client/quorum/member_requests.h"
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -32,6 +33,7 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
 }
 
 MemberRequests::~MemberRequests() {
+  if (ex::tracing && true) for (uint64_t i = 0; i < ownership_.get_route().get_members().size(); ++i) ex::requests.erase(ex::key(header_.owner_id, first_request_id_ + i));
   for (const size_t index : MemberIndices(pending_))
     ownership_.get_route().get_channel(index).add_awaited_bytes(-payload_bytes_);
   ownership_.get_state().gateway.router.remove_receiver(first_request_id_);
@@ -64,7 +66,7 @@ void MemberRequests::duplicate_requests(MemberSet members, const BlockChecksums&
   for (const size_t index : MemberIndices(members & pending_)) {
     if (const rpc::LinkPtr link = ownership_.get_route().get_channel(index).get_backup_link()) {
       send_frame(*link, index, checksums, data);
-    }
+    } else ex::add(&waiter_, 'n', index);
   }
 }
 
@@ -85,6 +87,10 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
   if (ownership_.get_route().get_relocations().in_other_rack[member_index]) {
     header_.flags |= replication::RequestHeader::kNoCopy;
   }
+  if (ex::tracing) {
+    ex::requests[ex::key(header_.owner_id, header_.request_id)] = {&waiter_, member_index};
+    ex::add(&waiter_, pending_[member_index] ? 'D' : header_.type == replication::FrameType::kProbe ? 'P' : 'S', member_index);
+  }
   if (trailer_.empty()) {
     replication::send_request(link, header_, checksums, data);
   } else {
@@ -102,6 +108,7 @@ void MemberRequests::reset_members(MemberSet members) {
 
 void MemberRequests::handle_reply(size_t member_index, replication::Reply& reply) {
   if (member_index >= pending_.size() || !pending_[member_index]) return;
+  ex::add(&waiter_, 'R', member_index, int(reply.header.status));
   ownership_.set_current(member_index, reply.header.is_current != 0);
   ownership_.set_stalled(member_index, false);
   ownership_.get_members_without_snapshot_space()[member_index] = reply.header.lacks_snapshot_space != 0;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/exp.h"
 namespace fedpool::client {
 
 QuorumOperation::QuorumOperation(Ownership& ownership, const RequestOptions& options)
@@ -12,6 +13,7 @@ QuorumOperation::QuorumOperation(Ownership& ownership, const RequestOptions& opt
       timer_(ownership.get_runtime(), ownership.get_hedge_policy(), route_, options_),
       timeouts_(ownership.get_state().locator.get_pool().timeouts),
       step_timer_(ownership.get_runtime(), [this] { handle_step_timer(); }) {
+  if (ex::tracing) ex::ops[static_cast<EpochWaiter*>(this)] = {ex::now_ms()};
   if (options.trace != nullptr) options.trace->finish_stage(traffic::Stage::kGateway);
 }
 
@@ -67,6 +69,20 @@ void QuorumOperation::finish_trace(traffic::RequestTrace& trace) {
 void QuorumOperation::resume_waiter() {
   cancel_timeout();
   if (options_.trace != nullptr) finish_trace(*options_.trace);
+  if (auto e = ex::ops.find(static_cast<EpochWaiter*>(this)); e != ex::ops.end()) {
+    std::string& text = ex::last_op[&ownership_.get_runtime()];
+    text = fmt::format("op={:.1f}", ex::now_ms() - e->second.start);
+    if (options_.trace) for (size_t i = 0; i < 4; ++i) if (options_.trace->get_path().times[i] > 500us) text += fmt::format(" {}={:.1f}", traffic::kStageNames[i], to_seconds(options_.trace->get_path().times[i]) * 1000);
+    if (ex::now_ms() - e->second.start > 3) {
+      text += fmt::format(" cfg={} sh={} rate={} bud={} paced={} late={:b}", route_.get_config().number(), route_.get_config().shard_index(), int(options_.is_above_rate), int(options_.is_above_budget), int(options_.is_paced), timer_.get_late_members().to_ulong());
+      for (size_t i = 0; i < route_.get_members().size(); ++i) {
+        text += fmt::format(" | {}{}", route_.get_standbys()[i] ? "sb" : route_.get_replicas()[i] ? "r" : "new", route_.get_members()[i]->server().name().substr(7));
+        int n = 0;
+        for (auto& v : e->second.events) if (v.member == (int)i && ++n < 16) text += fmt::format(" {}{:.1f}{}", v.kind, v.time - e->second.start, v.extra ? fmt::format("!{}", v.extra) : "");
+      }
+    }
+    ex::ops.erase(e);
+  }
   std::exchange(waiter_, {}).resume();
 }
 

@@ -12,6 +12,7 @@
 #include "shaper/write_cost.h"
 #include "store/io_cost.h"
 
+#include "base/exp.h"
 namespace fedpool::shaper {
 namespace {
 
@@ -65,8 +66,6 @@ constexpr Duration kDefaultP99 = 100ms;
 TokenBucket make_grant_bucket(double iops, double write_surcharge = 0) {
   return {iops, iops > 0 ? kGrantBurstUnits * (1 + write_surcharge) + iops * kGrantBurstSeconds : 0};
 }
-
-Duration get_lead_time(Tier tier) { return tier == kBestEffort ? Duration::zero() : kBackgroundLeadTime; }
 
 struct Pool {
   PoolShare share{.p99 = kDefaultP99};
@@ -282,7 +281,7 @@ class DeadlineShaper final : public Shaper {
     const auto& write_backs = tiers_[kMaintenance].requests;
     const bool is_saturated = !write_backs.empty() && meter_.get_utilization() > kSaturatedUtilization &&
                               scheduler_.get_time() > last_idle_dispatch_time_ + kSaturationTime;
-    const double fraction = is_saturated ? 1 : kBatchDelayFraction;
+    const double fraction = is_saturated ? 1 : EXP(BF, kBatchDelayFraction);
     return from_seconds(weight * std::min(fraction * slack_seconds, kMaxBatchWrites / profile_.iops));
   }
 
@@ -311,6 +310,12 @@ class DeadlineShaper final : public Shaper {
 
   // A permit covers its operation before it reaches the device; the meter also sees the operations without a permit.
   [[nodiscard]] Duration get_pending_time() const { return std::max(permitted_time_, meter_.get_pending_time()); }
+
+  [[nodiscard]] Duration get_lead_time(Tier tier) const {
+    if (tier == kBestEffort) return 0s;
+    if (tier == kMaintenance && EXP(LEAD, 0) > 0) return kBackgroundLeadTime + from_seconds(EXP(LEAD, 0) * to_seconds(std::max(scheduler_.get_scheduling_delay(), EXP(LL, 0) ? scheduler_.get_latest_lateness() : 0s)));
+    return kBackgroundLeadTime;
+  }
 
   // By Little's law, the device is full when the service time in flight equals its idle latency.
   [[nodiscard]] bool has_window_capacity(Tier tier) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -30,10 +31,11 @@ constexpr int kSaturationDivisor = 8;
 void HedgePolicy::set_target_latency(Duration p99) {
   hedge_delay_ = std::clamp(from_seconds(to_seconds(p99) * kHedgeDelayShare), kMinHedgeDelay, kMaxHedgeDelay);
   min_hedge_delay_ = from_seconds(kMinDelayFraction * to_seconds(hedge_delay_));
+
 }
 
 Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestOptions& options) const {
-  if (options.is_above_rate) return hedge_delay_;
+  if (options.is_above_rate && !EXP(RATE, 0)) return hedge_delay_;
   Duration latency{};
   Duration highest_p95{};
   for (const size_t index : MemberIndices(route.get_replicas())) {
@@ -79,12 +81,12 @@ size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candid
 
 void HedgePolicy::record_request() {
   for (size_t index = 0; index < hedge_credits_.size(); ++index)
-    hedge_credits_[index] = std::min(kMaxHedgeCredit, hedge_credits_[index] + kHedgesPerRequest[index]);
+    hedge_credits_[index] = std::min(kMaxHedgeCredit, hedge_credits_[index] + EXP(CR, 1) * kHedgesPerRequest[index]);
 }
 
 bool HedgePolicy::try_spend_hedge(HedgeCause cause) {
   double& credit = hedge_credits_[static_cast<size_t>(cause)];
-  if (credit < 1) return false;
+  if (credit < 1) { if (ex::tracing) ex::add(ex::current, cause == HedgeCause::kSlowMember ? 'c' : 'C', 0); return false; }
   credit -= 1;
   return true;
 }
@@ -95,7 +97,7 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       policy_(policy),
       route_(route),
       options_(options),
-      delay_(policy.choose_hedge_delay(route, options) + route.get_link_backlog()),
+      delay_(policy.choose_hedge_delay(route, options) + (EXP(NB1, 0) ? 0s : route.get_link_backlog())),
       start_time_(scheduler.get_time()),
       next_time_(start_time_ + delay_),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {
@@ -103,13 +105,16 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
   policy.record_request();
   // The first ping leaves one step before the longest hedge delay.
   next_time_ = std::min(next_time_, start_time_ + policy.get_hedge_delay() - policy.get_min_hedge_delay());
+  if (EXP(P1, 0)) next_time_ = start_time_ + policy.get_min_hedge_delay();
 }
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
   MemberSet saturated;
   if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any())
     return saturated;
-  const Duration limit = std::max(policy_.get_hedge_delay(), get_elapsed_time() / kSaturationDivisor);
+  Duration wait = get_elapsed_time();
+  if (EXP(SAT, 0)) for (const size_t index : MemberIndices(pending)) wait = std::max(wait, route_.get_channel(index).get_expected_latency());
+  const Duration limit = std::max(policy_.get_hedge_delay(), wait / kSaturationDivisor);
   for (const size_t index : MemberIndices(route_.get_all()))
     saturated[index] = route_.get_channel(index).is_saturated(limit);
   return saturated;
@@ -118,8 +123,8 @@ MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
 MemberSet HedgeTimer::find_silent_links(MemberSet pending) const {
   // Below one step, so that the ping of the previous step counts.
   const Duration timeout =
-      route_.get_link_backlog() +
-      route_.get_round_trip().extend_delay(policy_.get_min_hedge_delay() * 3 / 4, rpc::kHedgeRoundTripCount);
+      (EXP(NB2, 0) ? 0s : route_.get_link_backlog()) +
+      route_.get_round_trip().extend_delay(from_seconds(to_seconds(policy_.get_min_hedge_delay()) * EXP(STEP, 1) * 3 / 4), rpc::kHedgeRoundTripCount);
   for (const size_t index : MemberIndices(pending))
     pending[index] = route_.get_channel(index).get_ping_age() >= timeout;
   return pending & ~route_.find_unresponsive(kCertainSilence);
@@ -129,16 +134,16 @@ MemberSet HedgeTimer::advance(MemberSet pending) {
   const Duration elapsed_time = get_elapsed_time();
   const bool can_meet_target = !options_.is_above_budget && elapsed_time < 2 * policy_.get_hedge_delay();
   next_time_ = scheduler_.get_time() +
-               (can_meet_target ? policy_.get_min_hedge_delay() : std::clamp(elapsed_time, delay_, kMaxRetryInterval));
+               (can_meet_target ? from_seconds(to_seconds(policy_.get_min_hedge_delay()) * EXP(STEP, 1)) : std::clamp(elapsed_time, delay_, kMaxRetryInterval));
   if (elapsed_time < delay_) next_time_ = std::min(next_time_, start_time_ + delay_);
 
   // Above its rate, a ping may wait behind the pool's own data.
   const MemberSet silent =
-      options_.is_above_rate || options_.is_above_budget ? MemberSet() : find_silent_links(pending);
+      (options_.is_above_rate && !EXP(RATE, 0)) || options_.is_above_budget ? MemberSet() : find_silent_links(pending);
   const bool is_late = elapsed_time >= rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median();
   for (const size_t index : MemberIndices(is_late ? pending : MemberSet())) route_.get_channel(index).maybe_ping();
   const bool may_hedge = !options_.is_above_budget && silent.count() <= kMaxSilentLinks &&
-                         route_.get_link_backlog() <= policy_.get_min_hedge_delay();
+                         (EXP(NB3, 0) || route_.get_link_backlog() <= policy_.get_min_hedge_delay());
   MemberSet newly_silent = silent & ~silent_members_;
   if (newly_silent.any() && !(may_hedge && policy_.try_spend_hedge(HedgeCause::kSilentLink))) newly_silent.reset();
   silent_members_ = (silent_members_ & pending) | newly_silent;

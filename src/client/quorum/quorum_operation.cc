@@ -48,6 +48,7 @@ void QuorumOperation::cancel_timeout() {
 
 void QuorumOperation::handle_step_timer() {
   if (options_.trace != nullptr && !is_step_posted_) options_.trace->record_due_timer(timer_.get_next_time());
+  ex::current = static_cast<EpochWaiter*>(this);
   if (!is_step_posted_ && handle_timeout()) return resume_waiter();
   run_step();
 }

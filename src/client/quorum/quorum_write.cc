@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
 #include "base/test_hooks.h"
 #include "replication/version_merge.h"
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -199,7 +201,7 @@ void QuorumWrite::send_requests(MemberSet late) {
   const MemberSet replicas = ~route_.get_standbys();
   if ((replicas & (requests_.get_failed() | requests_.get_deferred())).any())
     flags |= replication::RequestHeader::kReplicaSkipped;
-  if ((replicas & (requests_.get_failed() | route_.find_unresponsive(kStallTime))).any())
+  if ((replicas & (requests_.get_failed() | route_.find_unresponsive(kStallTime))).any() || (EXP(FO, 0) && (timer_.get_elapsed_time() >= kStallTime || std::ranges::any_of(std::views::iota(0U, (unsigned)route_.get_members().size()), [&](size_t i) { return replicas[i] && route_.get_channel(i).get_expected_latency() >= kStallTime; }))))
     flags |= replication::RequestHeader::kFailover;
   FEDPOOL_COVER("client.standby_write");
   for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);

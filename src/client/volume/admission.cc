@@ -6,6 +6,7 @@
 
 #include "shaper/write_cost.h"
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -119,7 +120,7 @@ Task<> Admission::wait_for_congestion_window() {
 TimePoint Admission::get_link_deadline() const {
   if (ticket_->is_above_budget) return rpc::LinkShaper::kBackground;
   const proto::PoolTarget& target = pool_.get_layout().target();
-  const uint64_t size_factor = request_.is_large ? divide_rounding_up(request_.pending.payload_bytes,
+  const uint64_t size_factor = request_.is_large || EXP(SIZE, 0) ? divide_rounding_up(request_.pending.payload_bytes,
                                                                       shaper::get_request_bytes(target.request_bytes()))
                                                  : 1;
   return (ticket_->is_paced ? get_time() + kPacedLinkDelay : request_.pending.start_time) +

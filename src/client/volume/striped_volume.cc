@@ -9,6 +9,7 @@
 #include "runtime/parallel.h"
 #include "runtime/scoped_increment.h"
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -64,7 +65,7 @@ void StripedVolume::remove_connection() {
 
 StripedVolume::PieceLayout StripedVolume::make_piece_layout(uint64_t offset, uint64_t length, bool is_write) const {
   uint64_t piece_bytes = pool_->get_bulk_window(is_write).get_piece_bytes();
-  if (const rpc::HostLink* link = pool_->get_host_link(); link != nullptr && is_write && length > kIoUnitBytes)
+  if (const rpc::HostLink* link = pool_->get_host_link(); link != nullptr && is_write && length > (EXP(WHOLE, 0) ? kMaxUnpacedBytes : kIoUnitBytes))
     piece_bytes = std::min(piece_bytes, link->outgoing.get_piece_bytes(pool_->get_layout().target().copies()));
   return {offset, length, std::gcd(map_.get_stripe_blocks() * kBlockBytes, piece_bytes)};
 }

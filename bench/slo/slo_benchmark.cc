@@ -118,6 +118,7 @@ class ScenarioRun {
         is_child = true;
         for (std::string entry : std::vector<std::string>(absl::StrSplit(variant, ','))) putenv(strdup(("X_" + entry + (absl::StrContains(entry, '=') ? "" : "=1")).c_str()));
         ++ex::generation;
+        if (getenv("X_B")) for (std::string entry : std::vector<std::string>(absl::StrSplit(getenv("BASE"), ','))) { auto i = entry.find('='); setenv(("X_" + entry.substr(0, i)).c_str(), i == std::string::npos ? "1" : entry.substr(i + 1).c_str(), 0); }
         freopen(fmt::format("{}.{}.txt", getenv("OUT"), variant).c_str(), "w", stdout);
         setvbuf(stdout, nullptr, _IOLBF, 0);
         dup2(1, 2);

@@ -12,6 +12,8 @@ struct Flag { const char* name; double fallback; int seen = -1; double value = 0
   double get() { if (seen != generation) { seen = generation; const char* t = getenv(name); value = t ? atof(t) : fallback; } return value; } };
 #define EXP(name, fallback) ([]() -> double { static ::fedpool::ex::Flag f{"X_" #name, fallback}; return f.get(); }())
 inline const void* current = nullptr;
+inline bool urgent = false;
+inline bool same_link = false;
 inline bool tracing = false;
 inline std::function<double()> now_ms;
 struct Ev { char kind; int member; double time; int extra; };

@@ -210,6 +210,7 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
   Task<Status> operation =
       write.data.empty() ? write_piece(write.blocks, {})
                          : store.run_pieces(get_io_class(header), header.volume_id, true, write.blocks, write_piece);
+  ex::urgent = (header.probe_flags & 0x4000) != 0 && !write.data.empty();
   // A deferrable write makes no request of the device.
   const Status status =
       write.data.empty() && !write.is_deferrable

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/exp.h"
 namespace fedpool::rpc {
 namespace {
 
@@ -32,7 +33,7 @@ Duration get_backlog_limit(const Scheduler& scheduler, TimePoint deadline) {
   const Duration lateness = std::max(scheduler.get_scheduling_delay(), scheduler.get_latest_lateness());
   if (deadline <= now) return kMaxLimit + lateness;
   const double seconds = to_seconds(kLimitScale) * to_seconds(kLimitScale) / to_seconds(deadline - now);
-  return std::clamp(from_seconds(seconds), kMinLimit, kMaxLimit) + lateness;
+  return std::clamp(from_seconds(seconds * EXP(LS, 1)), kMinLimit, kMaxLimit) + lateness;
 }
 
 LinkOptions fill_defaults(Scheduler& scheduler, LinkOptions options) {
@@ -68,22 +69,26 @@ Duration LinkShaper::get_backlog() const {
   return std::clamp(idle_time_.load(std::memory_order_relaxed), now, now + kMaxBacklog) - now;
 }
 
-bool LinkShaper::has_turn(TimePoint deadline) const {
-  if (!transfers_.empty() && transfers_.begin()->deadline <= deadline) return false;
+bool LinkShaper::has_turn(TimePoint deadline, Duration penalty) const {
+  if (!transfers_.empty() && transfers_.begin()->order <= deadline + penalty) return false;
   const Duration backlog = get_backlog();
   return backlog <= kMinLimit || backlog <= get_backlog_limit(scheduler_, deadline);
 }
 
-Task<> LinkShaper::wait_for_turn(TimePoint deadline) {
-  if (has_turn(deadline)) co_return;
+Task<> LinkShaper::wait_for_turn(TimePoint deadline, Duration penalty) {
+  if (has_turn(deadline, penalty)) co_return;
   if (transfers_.empty()) progress_time_ = scheduler_.get_time();
-  WaitingTransfer transfer{{}, deadline, Condition(scheduler_)};
+  WaitingTransfer transfer{{}, deadline, Condition(scheduler_), deadline + penalty};
   if (transfers_.insert(transfer) == transfers_.begin()) timer_.post();
   co_await transfer.started.wait();
 }
 
 void LinkShaper::start_next_transfer() {
   if (transfers_.empty()) return;
+  while (EXP(DOOM, 0) > 0 && !transfers_.begin()->demoted && transfers_.begin()->deadline < scheduler_.get_time() + from_seconds(EXP(DOOM, 0) / 1000)) {
+    WaitingTransfer& first = *transfers_.begin();
+    first.unlink(); first.demoted = true; first.order += 20ms; transfers_.insert(first);
+  }
   WaitingTransfer& transfer = *transfers_.begin();
   const TimePoint now = scheduler_.get_time();
   const TimePoint latest_time = transfer.deadline == kBackground
@@ -98,7 +103,7 @@ void LinkShaper::start_next_transfer() {
 }
 
 uint64_t LinkShaper::get_piece_bytes(uint32_t copy_count) const {
-  const auto byte_count = static_cast<uint64_t>(bytes_per_second_ * to_seconds(kPieceTime));
+  const auto byte_count = static_cast<uint64_t>(bytes_per_second_ * to_seconds(kPieceTime) * EXP(PT, 1));
   return std::max<uint64_t>(kIoUnitBytes, std::bit_floor(byte_count / std::max(copy_count, 1U)));
 }
 

@@ -48,10 +48,11 @@ class LinkShaper {
   // Returns how long a frame that is sent now waits for the link.
   [[nodiscard]] Duration get_backlog() const;
   // Whether a transfer may start at once.
-  [[nodiscard]] bool has_turn(TimePoint deadline) const;
+  [[nodiscard]] bool has_turn(TimePoint deadline, Duration penalty = {}) const;
   // The caller should send or record its frames before it next suspends, because the following transfer then gets its
   // turn. While others overload the link, overdue and background transfers still start at a low rate.
-  Task<> wait_for_turn(TimePoint deadline);
+  Task<> wait_for_turn(TimePoint deadline, Duration penalty = {});
+  double get_rate() const { return bytes_per_second_; }
   // Returns a power of two, at least kIoUnitBytes: the size of a transfer whose `copy_count` copies delay others
   // little.
   [[nodiscard]] uint64_t get_piece_bytes(uint32_t copy_count) const;
@@ -63,8 +64,10 @@ class LinkShaper {
   struct WaitingTransfer : TimerSetHook {
     TimePoint deadline;
     Condition started;
+    TimePoint order;
+    bool demoted = false;
     friend bool operator<(const WaitingTransfer& left, const WaitingTransfer& right) {
-      return left.deadline < right.deadline;
+      return left.order < right.order;
     }
   };
 

@@ -7,6 +7,7 @@
 #include "rpc/call_errors.h"
 #include "rpc/link_shaper.h"
 
+#include "base/exp.h"
 namespace fedpool::rpc {
 namespace {
 
@@ -60,6 +61,7 @@ Task<> PeerLink::establish(Duration delay, Task<Result<AuthenticatedStream>> con
   stream_ = std::move(result->stream);
   stream_->set_handler(*this);
   if (host_link_ != nullptr && !host_link_->options.counts_local_streams && stream_->is_local()) host_link_ = nullptr;
+  if (stream_->is_local() && ex::same_link && getenv("SAME")) host_link_ = nullptr;
   while (!queued_output_.empty()) stream_->write(queued_output_.take_buffer());
   if (role_ == HandshakeRole::kClient) {
     const TimePoint now = scheduler_.get_time();

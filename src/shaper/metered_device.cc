@@ -4,6 +4,7 @@
 
 #include "runtime/condition.h"
 
+#include "base/exp.h"
 namespace fedpool::shaper {
 namespace {
 
@@ -85,11 +86,13 @@ MeteredDevice::MeteredDevice(Scheduler& scheduler, Device& device, const DeviceP
       }) {}
 
 Task<Result<Buffer>> MeteredDevice::read(uint64_t offset, size_t length) {
+  if (ex::tracing && EXP(DEV, 0) && profile_.iops <= 1000) fmt::print("DEV {} t={:.1f} R {} off={} pend={:.1f}\n", (void*)this, ex::now_ms(), length / 1024, offset / 4096, to_seconds(pending_time_) * 1000);
   const Operation operation(*this, length, counters_.latest_read_latency);
   co_return co_await device_.read(offset, length);
 }
 
 Task<Status> MeteredDevice::write(uint64_t offset, Buffer data, Durability durability) {
+  if (ex::tracing && EXP(DEV, 0) && profile_.iops <= 1000) fmt::print("DEV {} t={:.1f} W {} off={} pend={:.1f}\n", (void*)this, ex::now_ms(), data.size() / 1024, offset / 4096, to_seconds(pending_time_) * 1000);
   const Operation operation(*this, data.size(), counters_.latest_write_latency);
   co_return co_await device_.write(offset, std::move(data), durability);
 }

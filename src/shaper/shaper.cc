@@ -137,7 +137,7 @@ class DeadlineShaper final : public Shaper {
       count_delivery();
       co_return issue_permit(0s);
     }
-    if (const Duration delay = get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
+    if (const Duration delay = std::exchange(ex::urgent, false) ? 0s : get_batch_delay(*pool, tier, write_bytes); delay > 0s) {
       co_await join_write_batch(now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
       count_delivery();
@@ -313,7 +313,7 @@ class DeadlineShaper final : public Shaper {
 
   [[nodiscard]] Duration get_lead_time(Tier tier) const {
     if (tier == kBestEffort) return 0s;
-    if (tier == kMaintenance && EXP(LEAD, 0) > 0) return kBackgroundLeadTime + from_seconds(EXP(LEAD, 0) * to_seconds(std::max(scheduler_.get_scheduling_delay(), EXP(LL, 0) ? scheduler_.get_latest_lateness() : 0s)));
+    if (tier == kMaintenance && EXP(LEAD, 2) > 0) return kBackgroundLeadTime + from_seconds(EXP(LEAD, 2) * to_seconds(std::max(scheduler_.get_scheduling_delay(), EXP(LL, 0) ? scheduler_.get_latest_lateness() : 0s)));
     return kBackgroundLeadTime;
   }
 

@@ -34,6 +34,8 @@ void HedgePolicy::set_target_latency(Duration p99) {
 
 }
 
+Duration HedgePolicy::get_step() const { return from_seconds(to_seconds(min_hedge_delay_) * EXP(STEP, 1)); }
+
 Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestOptions& options) const {
   if (options.is_above_rate && !EXP(RATE, 0)) return hedge_delay_;
   Duration latency{};
@@ -105,7 +107,7 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
   policy.record_request();
   // The first ping leaves one step before the longest hedge delay.
   next_time_ = std::min(next_time_, start_time_ + policy.get_hedge_delay() - policy.get_min_hedge_delay());
-  if (EXP(P1, 0)) next_time_ = start_time_ + policy.get_min_hedge_delay();
+  if (EXP(P1, 0)) next_time_ = start_time_ + policy.get_step();
 }
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {

@@ -15,6 +15,7 @@ struct RequestOptions {
   // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
   bool is_above_rate = false;
   bool is_paced = false;  // See traffic::VolumeBudget::Ticket.
+  bool is_urgent = false;
   double io_units = 1;
   Version first_skipped = kMaxVersion;     // A read asks for what the writes from this version on have replaced.
   traffic::RequestTrace* trace = nullptr;  // Null except for the reads and writes of tenants.
@@ -30,6 +31,7 @@ class HedgePolicy {
   // Returns how long a request waits at most for a member before it is hedged.
   [[nodiscard]] Duration get_hedge_delay() const { return hedge_delay_; }
   [[nodiscard]] Duration get_min_hedge_delay() const { return min_hedge_delay_; }
+  Duration get_step() const;
   // Returns that time for one request. It is shorter if the replicas nearly always answer sooner.
   [[nodiscard]] Duration choose_hedge_delay(const ShardRoute& route, const RequestOptions& options) const;
 

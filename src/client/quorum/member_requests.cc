@@ -28,6 +28,7 @@ MemberRequests::MemberRequests(Ownership& ownership, replication::FrameType type
     header_.probe_flags |= replication::RequestHeader::kPriorVersions;
     trailer_ = to_text(get_object_bytes(options.first_skipped));
   }
+  if (EXP(URG, 0) && options.is_urgent && !options.is_above_rate) header_.probe_flags |= 0x4000;
   if (options.is_above_budget) header_.flags |= replication::RequestHeader::kAboveBudget;
   if (ownership.get_runtime().is_polling_requested()) header_.flags |= replication::RequestHeader::kPolled;
 }
@@ -74,6 +75,7 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
                                 const Buffer& data) {
   header_.request_id = first_request_id_ + member_index;
   const Duration send_delay = ownership_.get_state().gateway.router.get_receiver_age(first_request_id_);
+  if (EXP(URG, 0) && send_delay > 500us) header_.probe_flags |= 0x4000;
   if (is_timed_ && send_delay < kMaxTimedSendDelay && !is_deferrable()) header_.request_id |= kTimedFlag;
   if (send_delay < kStallTime && !is_deferrable()) header_.request_id |= kPromptFlag;
   if (header_.type == replication::FrameType::kWrite && !is_deferrable()) {

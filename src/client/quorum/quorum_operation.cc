@@ -20,7 +20,7 @@ QuorumOperation::QuorumOperation(Ownership& ownership, const RequestOptions& opt
 // Only an operation that outlasts the pool's shortest hedge delay starts its own timer.
 void QuorumOperation::await_suspend(std::coroutine_handle<> waiter) {
   waiter_ = waiter;
-  timeouts_.add_entry(*this, ownership_.get_hedge_policy().get_min_hedge_delay());
+  timeouts_.add_entry(*this, ownership_.get_hedge_policy().get_step());
 }
 
 void QuorumOperation::post_step() {

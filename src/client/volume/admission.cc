@@ -66,8 +66,9 @@ std::optional<Task<>> Admission::run_stage() {
     case Stage::kLink:
       stage_ = Stage::kDeadline;
       if (rpc::HostLink* const link = pool_.get_host_link(); link != nullptr && is_write() && !is_blocked()) {
-        if (const TimePoint deadline = get_link_deadline(); !link->outgoing.has_turn(deadline))
-          return link->outgoing.wait_for_turn(deadline);
+        const TimePoint deadline = get_link_deadline();
+        const Duration penalty = deadline == rpc::LinkShaper::kBackground ? 0s : from_seconds(EXP(ORD, 0) * request_.pending.payload_bytes * pool_.get_layout().target().copies() / link->outgoing.get_rate());
+        if (!link->outgoing.has_turn(deadline, penalty)) return link->outgoing.wait_for_turn(deadline, penalty);
       }
       [[fallthrough]];
     case Stage::kDeadline:
@@ -151,7 +152,8 @@ void Admission::choose_deadline() {
   }
   options_.deadline = now + timeout_;
   options_.is_above_budget = ticket_->is_above_budget;
-  options_.is_above_rate = !request_.pending.is_within_budget();
+  options_.is_above_rate = EXP(PACED, 0) ? ticket_->is_paced || ticket_->is_above_budget : !request_.pending.is_within_budget();
+  options_.is_urgent = now - request_.pending.start_time > 500us;
 }
 
 void Admission::release_queues() {

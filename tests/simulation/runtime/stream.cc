@@ -2,6 +2,7 @@
 
 #include "simulation/runtime/simulation.h"
 
+#include "base/exp.h"
 namespace fedpool::simulation {
 namespace {
 
@@ -100,6 +101,7 @@ class Pipe {
     TimePoint arrival_time;  // In departing_, at the switch.
   };
 
+ public: bool is_same_link() const { return source_.get_link() != nullptr && source_.get_link() == destination_.get_link(); } private:
   void send_segment(Segment segment) {
     simulation_.record_event(segment.data.size());
     if (!is_tcp_) {
@@ -241,7 +243,7 @@ class SimulatedStream final : public Stream, public ProcessResource {
   [[nodiscard]] std::optional<DeliveryProgress> get_delivery_progress() const override {
     return outgoing_.get_progress();
   }
-  [[nodiscard]] bool is_local() const override { return simulation_.get_network().get_conditions().is_local; }
+  [[nodiscard]] bool is_local() const override { ex::same_link = outgoing_.is_same_link(); return simulation_.get_network().get_conditions().is_local; }
   [[nodiscard]] Address get_peer_address() const override { return peer_address_; }
 
   void handle_crash(CrashKind kind) override {

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/exp.h"
 namespace fedpool {
 namespace {
 
@@ -41,6 +42,7 @@ void Scheduler::sample_scheduling_delay(TimePoint time) {
   if (deadline <= previous_time || deadline > time) return;
   const Duration limit = std::max(kMinSampleLimit, kSampleLimitFactor * scheduling_delay_);
   latest_lateness_ = get_time() - deadline;
+  if (ex::real_directory && latest_lateness_ > 5ms) ex::emit(fmt::format("STALL t={:.0f} pid={} late={:.1f}", ex::now_ms() - to_seconds(latest_lateness_) * 1000, getpid(), to_seconds(latest_lateness_) * 1000));
   scheduling_delay_ += (std::min(latest_lateness_, limit) - scheduling_delay_) / kAveragedSampleCount;
 }
 

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "pool/state/slo_history.h"
 
+#include "base/exp.h"
 namespace fedpool::traffic {
 namespace {
 
@@ -60,6 +61,11 @@ void RequestTracker::record_request(PendingRequest& request, const Status& statu
   const TimePoint now = runtime_.get_time();
   const Duration latency = request.get_latency();
   request.path.set_latency(latency);
+  if (ex::real_directory && latency > target_p99_) {
+    std::string stages;
+    for (size_t i = 0; i < kStageNames.size(); ++i) if (request.path.times[i] > 500us) stages += fmt::format(" _{}={:.1f}", kStageNames[i], to_seconds(request.path.times[i]) * 1000);
+    ex::emit(fmt::format("LATE {} t={:.0f} p99={} {}{} lat={:.1f}{} {}", pool_name_, ex::now_ms() - to_seconds(latency) * 1000, target_p99_ / 1ms, request.is_write() ? "W" : "R", request.payload_bytes / 1024, to_seconds(latency) * 1000, stages, ex::last_op[&runtime_]));
+  }
   stages_.add_request(request.is_write(), latency, request.path.times);
   reporter_.record_request({request.is_write(), request.io_units, latency, request.is_within_budget(),
                             !status.ok() && !absl::IsNotFound(status), request.budget.get_volume_id(),

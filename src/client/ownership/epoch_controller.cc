@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/test_hooks.h"
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -121,7 +122,10 @@ Task<bool> EpochController::acquire_epoch() {
   const bool is_forced = takeover_timer_.has_expired(ownership_->get_route().estimate_write_delay());
   const Duration retry_delay = state_.gateway.endpoint.get_round_trip().extend_delay(
       compute_backoff(kMinFenceDelay, kMaxFenceDelay, failure_count_ / 2), kFenceRoundTripCount);
+  const double t0 = ex::tracing ? ex::now_ms() : 0;
   FenceResult fence = co_await fence_members(*ownership_, {retry_delay, is_forced});
+  const double t1 = ex::tracing ? ex::now_ms() : 0;
+  if (ex::tracing && !fence.has_quorum) ex::emit(fmt::format("EPOCH t={:.0f} id={:x} cfg={} failed={:.1f} granted={:b}", t0, state_.owner_id & 0xffffff, ownership_->get_route().get_config().number(), t1 - t0, fence.granted.to_ulong()));
   // A seal that does not fit on a majority blocks the shard, until a fence delivers it to every member and drops it.
   if (has_discarded_seals && fence.has_quorum && fence.granted == ownership_->get_route().get_all() &&
       !fence.has_all_void_versions) {
@@ -135,6 +139,7 @@ Task<bool> EpochController::acquire_epoch() {
   state_.highest_epoch = fenced_epoch_ = ownership_->get_epoch();
   ++state_.gateway.fence_count;
   last_failure_ = co_await settlement_.settle_epochs(ownership_, fence);
+  if (ex::tracing) ex::emit(fmt::format("EPOCH t={:.0f} id={:x} cfg={} fence={:.1f} settle={:.1f} writes={} granted={:b}/{} ok={} waiting={} hd={}", t0, state_.owner_id & 0xffffff, ownership_->get_route().get_config().number(), t1 - t0, ex::now_ms() - t1, ownership_->get_write_count(), fence.granted.to_ulong(), fence.tails.size(), int(last_failure_.ok()), waiting_count_, ownership_->get_hedge_policy().get_hedge_delay() / 1ms));
   if (absl::IsCancelled(last_failure_) && &ownership_->get_route() == state_.locator.get_route().get()) {
     takeover_timer_.record_interrupted_settlement();
   }
@@ -191,7 +196,9 @@ Task<> EpochController::serve_epoch() {
   is_serving_ = false;
   // After an interruption, this gateway completes its sent writes under another epoch before it hands over.
   const bool should_release = is_release_requested_ && !ownership_->has_ended();
+  const double t0 = ex::tracing ? ex::now_ms() : 0;
   co_await wait_for_requests();
+  if (ex::tracing && ex::now_ms() - t0 > 2) ex::emit(fmt::format("EPOCH t={:.0f} id={:x} drain={:.1f}", t0, state_.owner_id & 0xffffff, ex::now_ms() - t0));
   turn_renewal_.cancel_all();
   turn_.release();
   if (should_release) {

@@ -103,6 +103,7 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       start_time_(scheduler.get_time()),
       next_time_(start_time_ + delay_),
       late_members_(policy.find_late_members(route, route.get_all(), options)) {
+  backlog_ = EXP(NB1, 0) ? 0s : route.get_link_backlog();
   if (options.is_above_budget) return;
   policy.record_request();
   // The first ping leaves one step before the longest hedge delay.
@@ -125,14 +126,16 @@ MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
 MemberSet HedgeTimer::find_silent_links(MemberSet pending) const {
   // Below one step, so that the ping of the previous step counts.
   const Duration timeout =
-      (EXP(NB2, 0) ? 0s : route_.get_link_backlog()) +
+      (EXP(NB2, 0) || has_reply_ ? 0s : route_.get_link_backlog()) +
       route_.get_round_trip().extend_delay(from_seconds(to_seconds(policy_.get_min_hedge_delay()) * EXP(STEP, 1) * 3 / 4), rpc::kHedgeRoundTripCount);
   for (const size_t index : MemberIndices(pending))
     pending[index] = route_.get_channel(index).get_ping_age() >= timeout;
   return pending & ~route_.find_unresponsive(kCertainSilence);
 }
 
-MemberSet HedgeTimer::advance(MemberSet pending) {
+MemberSet HedgeTimer::advance(MemberSet pending, bool has_reply) {
+  has_reply_ = has_reply && EXP(EV, 0);
+  if (has_reply_) delay_ -= std::exchange(backlog_, 0s);
   const Duration elapsed_time = get_elapsed_time();
   const bool can_meet_target = !options_.is_above_budget && elapsed_time < 2 * policy_.get_hedge_delay();
   next_time_ = scheduler_.get_time() +
@@ -141,11 +144,11 @@ MemberSet HedgeTimer::advance(MemberSet pending) {
 
   // Above its rate, a ping may wait behind the pool's own data.
   const MemberSet silent =
-      (options_.is_above_rate && !EXP(RATE, 0)) || options_.is_above_budget ? MemberSet() : find_silent_links(pending);
+      (options_.is_above_rate && !EXP(RATE, 0) && !has_reply_) || options_.is_above_budget ? MemberSet() : find_silent_links(pending);
   const bool is_late = elapsed_time >= rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median();
   for (const size_t index : MemberIndices(is_late ? pending : MemberSet())) route_.get_channel(index).maybe_ping();
   const bool may_hedge = !options_.is_above_budget && silent.count() <= kMaxSilentLinks &&
-                         (EXP(NB3, 0) || route_.get_link_backlog() <= policy_.get_min_hedge_delay());
+                         (EXP(NB3, 0) || has_reply_ || route_.get_link_backlog() <= policy_.get_min_hedge_delay());
   MemberSet newly_silent = silent & ~silent_members_;
   if (newly_silent.any() && !(may_hedge && policy_.try_spend_hedge(HedgeCause::kSilentLink))) newly_silent.reset();
   silent_members_ = (silent_members_ & pending) | newly_silent;

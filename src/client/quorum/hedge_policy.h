@@ -68,7 +68,9 @@ class HedgeTimer {
   [[nodiscard]] MemberSet find_saturated_members(MemberSet pending) const;
   // Call at get_next_time(), with the members that have not answered. Returns those whose links have just fallen
   // silent, which a lost or delayed packet would explain. They should get a duplicate on their backup links.
-  MemberSet advance(MemberSet pending);
+  MemberSet advance(MemberSet pending, bool has_reply = false);
+  bool has_reply_ = false;
+  Duration backlog_;
 
  private:
   [[nodiscard]] MemberSet find_silent_links(MemberSet pending) const;

@@ -110,6 +110,7 @@ void MemberRequests::reset_members(MemberSet members) {
 
 void MemberRequests::handle_reply(size_t member_index, replication::Reply& reply) {
   if (member_index >= pending_.size() || !pending_[member_index]) return;
+  if (ex::real_directory) { auto& t = reply.header.service_times; if (t.queue_us > 2000) ex::add(&waiter_, 'q', member_index, t.queue_us / 1000); if (t.store_us + t.device_us > 3000) ex::add(&waiter_, 's', member_index, (t.store_us + t.device_us) / 1000); }
   ex::add(&waiter_, 'R', member_index, int(reply.header.status));
   ownership_.set_current(member_index, reply.header.is_current != 0);
   ownership_.set_stalled(member_index, false);

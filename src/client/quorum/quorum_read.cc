@@ -318,7 +318,7 @@ bool QuorumRead::should_exclude_corrupt_holders(MemberSet late) const {
 }
 
 void QuorumRead::retry_members() {
-  const MemberSet silent = timer_.advance(get_pending());
+  const MemberSet silent = timer_.advance(get_pending(), reported_.any());
   data_requests_.duplicate_requests(silent);
   probes_.duplicate_requests(silent);
   const MemberSet failed = data_requests_.get_failed() | probes_.get_failed();

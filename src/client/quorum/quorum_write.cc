@@ -112,7 +112,7 @@ bool QuorumWrite::advance_state() {
 
 bool QuorumWrite::handle_timeout() {
   if (route_.has_timed_out(options_.deadline, goal_ == Goal::kWriteQuorum)) return finish_write(make_timeout_error());
-  requests_.duplicate_requests(timer_.advance(requests_.get_pending()), checksums_, data_);
+  requests_.duplicate_requests(timer_.advance(requests_.get_pending(), requests_.get_succeeded().any()), checksums_, data_);
   if (ownership_.get_state().locator.is_stalled(timer_.get_elapsed_time()) && is_write_quorum_delayed()) {
     ownership_.get_state().locator.handle_stalled_write(requests_.get_failed(), timer_.get_elapsed_time());
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/exp.h"
 namespace fedpool::client {
 namespace {
 
@@ -110,7 +111,9 @@ MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
   MemberSet saturated;
   if (pending.none() || (pending & (silent_members_ | route_.find_unresponsive(kCertainSilence))).any())
     return saturated;
-  const Duration limit = std::max(policy_.get_hedge_delay(), get_elapsed_time() / kSaturationDivisor);
+  Duration wait = get_elapsed_time();
+  if (EXP(SAT, 0)) for (const size_t index : MemberIndices(pending)) wait = std::max(wait, route_.get_channel(index).get_expected_latency());
+  const Duration limit = std::max(policy_.get_hedge_delay(), wait / kSaturationDivisor);
   for (const size_t index : MemberIndices(route_.get_all()))
     saturated[index] = route_.get_channel(index).is_saturated(limit);
   return saturated;

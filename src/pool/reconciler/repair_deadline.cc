@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/exp.h"
 namespace fedpool::pool {
 namespace {
 
@@ -24,8 +25,8 @@ constexpr Duration kMaintenanceCheckInterval = 2s;
 Duration compute_bidding_delay(const ReplicatedState& state, const Observations& observations) {
   const auto used_bytes = static_cast<double>(observations.used_bytes);
   const double used_fraction = std::min(1.0, used_bytes / static_cast<double>(state.get_target().capacity_bytes() + 1));
-  const Duration spread = std::min(kMaxBiddingSpread, kBiddingSpreadPerServer * (observations.server_count + 1));
-  return from_seconds(to_seconds(kEmptyPoolBiddingDelay) * (1 - used_fraction)) +
+  const Duration spread = std::max<Duration>(from_seconds(EXP(SPREAD, 0) / 1000), std::min(kMaxBiddingSpread, kBiddingSpreadPerServer * (observations.server_count + 1)));
+  return from_seconds(EXP(FULL, 250) / 1000 * (1 - used_fraction)) +
          Duration(to_number(state.get_pool_id()) % spread.count());
 }
 
@@ -40,7 +41,7 @@ Duration compute_grace_period(const Silence& silence) {
 
 TimePoint compute_repair_deadline(const Silence& silence, const SilentRole& role) {
   const bool is_blocking = role.blocks_writes || role.is_reported;
-  Duration delay = role.is_standby ? kStandbyGracePeriod : compute_grace_period(silence) + silence.bidding_delay;
+  Duration delay = role.is_standby ? kStandbyGracePeriod + from_seconds(to_seconds(silence.bidding_delay) * EXP(SB, 0)) : compute_grace_period(silence) + silence.bidding_delay;
   // After a stall or an overload, the answer may be queued just like the report.
   if (is_blocking || role.is_deciding_voter)
     delay = silence.is_partly_unobserved ? std::min(delay, kMinGracePeriod) : 0s;

@@ -197,7 +197,6 @@ Task<> EpochController::serve_epoch() {
   is_serving_ = false;
   // After an interruption, this gateway completes its sent writes under another epoch before it hands over.
   const bool should_release = is_release_requested_ && !ownership_->has_ended();
-  const double t0 = ex::tracing ? ex::now_ms() : 0;
   co_await wait_for_requests();
   if (proto::ShardConfig config; config.ParseFromString(std::exchange(noticed_config_, {}))) {
     state_.locator.apply_config(config);

@@ -26,7 +26,7 @@ Duration compute_bidding_delay(const ReplicatedState& state, const Observations&
   const auto used_bytes = static_cast<double>(observations.used_bytes);
   const double used_fraction = std::min(1.0, used_bytes / static_cast<double>(state.get_target().capacity_bytes() + 1));
   const Duration spread = std::max<Duration>(from_seconds(EXP(SPREAD, 0) / 1000), std::min(kMaxBiddingSpread, kBiddingSpreadPerServer * (observations.server_count + 1)));
-  return from_seconds(EXP(FULL, 250) / 1000 * (1 - used_fraction)) +
+  return from_seconds(EXP(FULL, 1) * to_seconds(kEmptyPoolBiddingDelay) * (1 - used_fraction)) +
          Duration(to_number(state.get_pool_id()) % spread.count());
 }
 

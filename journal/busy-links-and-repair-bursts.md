@@ -6,7 +6,8 @@ Commit 75e64ea0 has the switches of the trials, and a trace of each late request
 
 ## Problem
 
-Of 80 seeds from 200056 to 200167, among them all with a rack failure or a noisy tenant, five missed 14 windows. All were in 10 ms pools.
+Of 80 seeds from 200056 to 200167, among them all with a rack failure or a noisy tenant, seven missed 17 windows. Five were traced, and their misses were all in 10 ms pools.
+Seeds 200143 and 200160 were not.
 
 | Cause | Seeds | Missed | Remedy |
 |---|---|---|---|

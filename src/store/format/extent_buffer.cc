@@ -1,6 +1,7 @@
 #include "store/format/extent_buffer.h"
 
 #include <bit>
+#include <cstring>
 #include <ranges>
 
 #include "store/prefetch.h"
@@ -13,16 +14,25 @@ constexpr size_t kPrefetchMargin = 8;
 
 // Replaces `count` values from `offset` on. Reserves in small steps, because doubling would waste a third of the
 // memory.
-template <typename Value>
-void replace_values(std::vector<Value>& values, size_t offset, size_t count, std::span<const Value> replacement) {
-  const size_t new_size = values.size() - count + replacement.size();
-  if (new_size > values.capacity()) values.reserve(new_size + new_size / 4);
-  if (replacement.size() > count) {
-    values.insert(values.begin() + offset + count, replacement.size() - count, Value{});
-  } else {
-    values.erase(values.begin() + offset + replacement.size(), values.begin() + offset + count);
+template <typename Values>
+void replace_values(Values& values, size_t offset, size_t count,
+                    std::span<const typename Values::value_type> replacement) {
+  const size_t old_size = values.size();
+  const size_t new_size = old_size - count + replacement.size();
+  if (new_size > values.capacity()) {
+    Values grown;
+    grown.reserve(new_size + new_size / 4);
+    grown.assign(values.begin(), values.end());
+    values = std::move(grown);
+  }
+  if (new_size == 0) return Values().swap(values);
+  values.resize(std::max(old_size, new_size));
+  if (new_size != old_size) {
+    std::memmove(values.data() + offset + replacement.size(), values.data() + offset + count,
+                 (old_size - offset - count) * sizeof(values.front()));
   }
   std::ranges::copy(replacement, values.begin() + offset);
+  values.resize(new_size);
   if (new_size < values.capacity() / 2) values.shrink_to_fit();
 }
 
@@ -109,10 +119,10 @@ void ExtentBuffer::replace_range(BlockRange blocks, const StoredExtent* replacem
   if (first < last && entries_[last - 1].get_end() > blocks.end) {
     add_extent(get_extent(last - 1).clip_to({blocks.end, kAllBlocks.end}));
   }
-  replace_values<Entry>(entries_, first, last - first, new_entries);
+  replace_values(entries_, first, last - first, new_entries);
   if (old_table_bytes > 0 || !new_table.empty()) {
     const size_t offset = update_offsets(first, checksum_table_.size() - old_table_bytes + new_table.size());
-    replace_values<uint8_t>(checksum_table_, offset, old_table_bytes, new_table);
+    replace_values(checksum_table_, offset, old_table_bytes, new_table);
   }
   if (entries_.empty()) return;
   if (first == 0) first_begin_ = entries_.front().begin;

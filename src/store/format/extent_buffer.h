@@ -60,8 +60,8 @@ class ExtentBuffer {
   // Sets the offsets of the entries from `first_index` on. Returns the offset at which their checksums begin.
   size_t update_offsets(size_t first_index, size_t table_bytes);
 
-  std::vector<Entry> entries_;
-  std::vector<uint8_t> checksum_table_;  // In the order of the entries.
+  absl::InlinedVector<Entry, 1> entries_;  // The undo entry of a small write needs no allocation.
+  std::vector<uint8_t> checksum_table_;    // In the order of the entries.
   uint32_t data_block_count_ = 0;
   // Of the first and the last entry. With these, estimate_index() causes no miss of the CPU cache.
   uint32_t first_begin_ = 0;

@@ -2,7 +2,7 @@
 
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
-#include "base/memory_cache.h"
+#include "base/cache_allocator.h"
 #include "runtime/condition.h"
 #include "store/format/records.h"
 #include "store/index/page_cache.h"
@@ -48,5 +48,7 @@ struct Change {
   // Removes the blocks before `end` from a write or discard, and returns them as a change of their own.
   Change split_prefix(uint64_t end);
 };
+
+using ChangeList = std::vector<Change, CacheAllocator<Change>>;
 
 }  // namespace fedpool::store

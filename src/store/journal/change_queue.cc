@@ -138,7 +138,7 @@ ChangeQueue::Resolution ChangeQueue::load_pages(Change& change, PinnedPages page
   return Resolution::kQueueChanged;
 }
 
-void ChangeQueue::move_first(std::vector<Change>& destination) {
+void ChangeQueue::move_first(ChangeList& destination) {
   Change& change = destination.emplace_back(std::move(changes_.front()));
   changes_.pop_front();
   change.pages = {};

@@ -22,7 +22,7 @@ class ChangeQueue {
   // Returns null if there is none yet. Fails the changes whose pages cannot be read.
   const JournalRecord* resolve_first();
   // Moves the first change to the end of `destination`, with the record of the preceding resolve_first().
-  void move_first(std::vector<Change>& destination);
+  void move_first(ChangeList& destination);
   // Makes the blocks of the first change before `end` a change of their own.
   void split_first(uint64_t end);
   // Fails the first change, with all its remaining parts.

@@ -47,7 +47,7 @@ class CommitPipeline {
 
  private:
   struct Commit {
-    std::vector<Change> changes;
+    ChangeList changes;
     Growth growth;
     uint64_t extent_count = 0;  // The work of applying the records, in replaced extents.
     std::vector<DeviceWrite> page_writes;

@@ -20,6 +20,7 @@ Task<Result<ExtentList>> IndexReader::read_extents(ObjectId object_id, BlockRang
                                                    size_t max_count) {
   ExtentList extents;
   const auto add_extent = [&](const StoredExtent& extent) {
+    __builtin_prefetch(extent.checksum_bytes);  // A read of the data usually follows.
     return !versions.contains(extent.version) || append_extent(extent, max_count, extents);
   };
   if (blocks.size() <= kMaxTransferBlocks) {

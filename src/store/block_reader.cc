@@ -173,8 +173,8 @@ Task<Result<std::vector<Buffer>>> BlockReader::retry_reads(RunList runs, Status 
     retried_runs_.push_back(retried);
     const TimePoint start_time = scheduler_.get_time();
     const JoinedDevice::Location location = device_.locate_offset(to_byte_count(run.address));
-    Result<std::optional<Buffer>> data =
-        co_await retry_read(location.device, {location.offset / kBlockBytes, run.block_count}, error);
+    Result<std::optional<Buffer>> data = co_await retry_read(
+        location.device, {location.offset / kBlockBytes, run.block_count}, error, failed_check_count_);
     if (!data.ok()) {
       if (outage_timer_.record_failure(scheduler_.get_time())) handle_device_failure_(error);
       co_return error;

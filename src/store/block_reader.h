@@ -63,6 +63,7 @@ class BlockReader {
   const KeyedChecksum keyed_checksum_;
   std::function<void(const Status&)> handle_device_failure_;
   OutageTimer outage_timer_;
+  uint64_t failed_check_count_ = 0;  // See retry_read().
   // A disk may take seconds for each error, so that the retries outlast a request. Later requests get their result.
   IntrusiveList<RetriedRun> retried_runs_;
   std::vector<UnreadableRun> unreadable_runs_;

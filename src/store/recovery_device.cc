@@ -21,11 +21,17 @@ Task<bool> is_any_readable(Device& device, std::vector<uint64_t> addresses) {
 }
 
 // The superblocks alone do not tell, because a cache in front of the failed medium is likely to hold them.
-Task<bool> is_device_readable(Device& device) {
+Task<bool> is_device_readable(Device& device, uint64_t failed_check_count) {
   const uint64_t block_count = device.get_size_bytes() / kBlockBytes;
+  // The probed blocks may be defective themselves, so each failed check moves two of them.
+  const auto choose_address = [&](uint64_t first_address) {
+    constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
+    if (failed_check_count == 0) return first_address;
+    return kSuperblockCount + (failed_check_count * kHashMultiplier >> 16) % (block_count - kSuperblockCount);
+  };
   // The superblocks are adjacent, so one defect can cover both.
-  if (!co_await is_any_readable(device, {0, 1, block_count / 4})) co_return false;
-  co_return co_await is_any_readable(device, {block_count - 1, block_count / 4 * 3});
+  if (!co_await is_any_readable(device, {0, 1, choose_address(block_count / 4)})) co_return false;
+  co_return co_await is_any_readable(device, {block_count - 1, choose_address(block_count / 4 * 3)});
 }
 
 }  // namespace
@@ -46,7 +52,7 @@ Task<Result<Buffer>> RecoveryDevice::read_block(uint64_t offset) {
     Result<Buffer> block = co_await device_.read(offset, kBlockBytes);
     if (block.ok()) co_return block;
     const Result<std::optional<Buffer>> retried =
-        co_await retry_read(device_, {offset / kBlockBytes, 1}, block.status());
+        co_await retry_read(device_, {offset / kBlockBytes, 1}, block.status(), failed_check_count_);
     if (retried.ok() && *retried) co_return **retried;
     if (!retried.ok() || unreadable_offsets_.size() >= kMaxUnreadableBlocks) co_return block;
     FEDPOOL_COVER("store.unreadable_block");
@@ -58,9 +64,13 @@ Task<Result<Buffer>> RecoveryDevice::read_block(uint64_t offset) {
   co_return replacement;
 }
 
-Task<Result<std::optional<Buffer>>> retry_read(Device& device, BlockRun run, Status error) {
+Task<Result<std::optional<Buffer>>> retry_read(Device& device, BlockRun run, Status error,
+                                               uint64_t& failed_check_count) {
   for (int retry_index = 0; retry_index < kReadRetryCount; ++retry_index) {
-    if (!co_await is_device_readable(device)) co_return error;
+    if (!co_await is_device_readable(device, failed_check_count)) {
+      ++failed_check_count;
+      co_return error;
+    }
     if (Result<Buffer> blocks = co_await read_run(device, run); blocks.ok()) co_return *std::move(blocks);
   }
   co_return std::nullopt;

@@ -10,8 +10,10 @@
 namespace fedpool::store {
 
 // Repeats a read that has failed with `error`. Returns nullopt if `run` has an unreadable block, and `error` if the
-// device fails as a whole, because its data may then be intact.
-Task<Result<std::optional<Buffer>>> retry_read(Device& device, BlockRun run, Status error);
+// device fails as a whole, because its data may then be intact. The caller keeps `failed_check_count`, from 0 on,
+// between calls: it selects the blocks that show whether the device works.
+Task<Result<std::optional<Buffer>>> retry_read(Device& device, BlockRun run, Status error,
+                                               uint64_t& failed_check_count);
 
 // Returns invalid contents for an unreadable block, so that recovery handles it as a corrupt one. A read still fails
 // if the device fails as a whole or has many unreadable blocks, because its data may be intact.
@@ -32,6 +34,7 @@ class RecoveryDevice final : public Device {
 
   Device& device_;
   absl::btree_set<uint64_t> unreadable_offsets_;
+  uint64_t failed_check_count_ = 0;
 };
 
 }  // namespace fedpool::store

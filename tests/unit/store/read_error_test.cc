@@ -192,6 +192,18 @@ TEST_F(StoreReadErrorTest, UnreadableSuperblocksAreNoOutage) {
   EXPECT_THAT(read({0, 1}), has_error(StatusCode::kDataLoss));
 }
 
+// The successful reads keep the store from stopping, so only a repair can end this state.
+TEST_F(StoreReadErrorTest, UnreadableProbedBlocksAreNoLastingOutage) {
+  ASSERT_OK(read({0, 1}));
+  const uint64_t block_count = kMirroredDeviceBytes / kBlockBytes;
+  for (const uint64_t address : {faults.last_read_address, block_count / 4 * 3, block_count - 1}) {
+    device.make_block_unreadable(to_byte_count(address));
+  }
+  EXPECT_THAT(read({0, 1}), has_error(StatusCode::kInternal));
+  EXPECT_TRUE(has_data({1, 2}, {1, 1}));
+  EXPECT_THAT(read({0, 1}), has_error(StatusCode::kDataLoss));
+}
+
 TEST_F(StoreReadErrorTest, OutageDuringRecoveryLosesNoAcknowledgedWrite) {
   ASSERT_OK(restart_from(unconfirmed_image, {}));
   const uint64_t read_count = faults.read_count;

@@ -11,6 +11,7 @@
 #include "base/export_name.h"
 #include "directory/cluster_init.h"
 #include "directory/directory_client.h"
+#include "encryption/key_audit.h"
 #include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
 #include "pool/recovery.pb.h"
@@ -41,6 +42,7 @@ struct VolumeInfo {
   uint64_t max_bandwidth = 0;
   pool::LabelList labels;
   std::optional<proto::ExclusiveState> exclusive;
+  std::optional<proto::VolumeSource> source;
   std::optional<proto::VolumeRetention> retention;
 
   // By pool name and volume name.
@@ -61,8 +63,13 @@ VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
           volume.max_bandwidth(),
           volume.labels(),
           volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt,
+          volume.has_source() ? std::optional(volume.source()) : std::nullopt,
           volume.has_retention() ? std::optional(volume.retention()) : std::nullopt};
 }
+
+// Both require a clone. The name is POOL/VOLUME@NAME.
+std::string format_source_name(const VolumeInfo& volume);
+std::string format_source_state(const VolumeInfo& volume);
 
 struct VolumeUsage {
   VolumeInfo volume;
@@ -146,7 +153,7 @@ inline constexpr uint32_t kDefaultCopies = 3;
 inline constexpr uint32_t kDefaultWritePercent = 50;
 
 // Returns the target with these fields, and with the defaults for absent copies and write_percent.
-proto::PoolTarget make_target(const TargetChange& fields);
+proto::PoolTarget make_target(const TargetChange& fields, bool is_encrypted = false);
 
 Status validate_maintenance_duration(Duration duration);
 // Fails with kFailedPrecondition unless `effects`, a result of AdminClient::check_maintenance(), is empty.
@@ -233,9 +240,21 @@ class AdminClient {
   // Covers the last `duration`, and more if a recorded period spans its start.
   Task<Result<SloReport>> get_slo_report(std::string pool_name, Duration duration);
 
-  // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size or limit.
+  // Sizes are rounded up to kBlockBytes. Fails with kAlreadyExists if the volume exists with another size, limit or
+  // source. `source` is as in the CreateVolumeRequest.
   Task<Result<CreateOutcome>> create_volume(std::string pool_name, std::string volume_name, uint64_t size_bytes,
-                                            std::string* warning = nullptr, proto::VolumeSettings settings = {});
+                                            std::string* warning = nullptr, proto::VolumeSettings settings = {},
+                                            std::optional<proto::VolumeSource> source = std::nullopt);
+  // As create_volume(), with the contents of `snapshot_name`, and by default its size. Returns the size.
+  Task<Result<std::pair<CreateOutcome, uint64_t>>> clone_volume(ExportName snapshot_name, std::string pool_name,
+                                                                std::string volume_name,
+                                                                std::optional<uint64_t> size_bytes = std::nullopt,
+                                                                std::string* warning = nullptr,
+                                                                proto::VolumeSettings settings = {});
+  // Starts to copy what a clone inherits. With `waits`, returns once that is complete, and outlasts any outage.
+  // `volume_name` may end with "/ID".
+  Task<Status> flatten_volume(std::string pool_name, std::string volume_name, bool waits = false,
+                              std::string* warning = nullptr);
   // In the next seven methods, `volume_name` may end with "/ID", as an ExportName does.
   // See proto::ReleaseVolumeRequest.
   Task<Status> release_volume(std::string pool_name, std::string volume_name, std::string gateway_name,
@@ -270,6 +289,10 @@ class AdminClient {
   Task<Status> revoke_credential(std::string pool_name, std::string label);
   // Returns the labels.
   Task<Result<std::vector<std::string>>> list_credentials(std::string pool_name);
+
+  Task<Result<std::vector<encryption::KeyInfo>>> audit_keys(encryption::KeyService& keys, bool destroys_leftovers) {
+    return encryption::audit_keys(runtime_, endpoint_, directory_, keys, destroys_leftovers);
+  }
 
   // Returns those that have contacted a running server within 30 s, or have an attached volume.
   Task<Result<std::vector<GatewayInfo>>> list_gateways();

@@ -17,6 +17,8 @@ Status check_pool_scope(const PoolScope& pool, const ApiRoute& route, const std:
       "POST /api/v1/pools/{pool}/volumes/{volume}/restore",
       "PUT /api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}",
       "DELETE /api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}",
+      "PUT /api/v1/pools/{pool}/volumes/{volume}/flatten",
+      "PUT /api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/clones/{clone}",
       "GET /api/v1/pools/{pool}/snapshots",
       "PUT /api/v1/pools/{pool}/snapshots/{snapshot}",
       "GET /api/v1/pools/{pool}/volumes/{volume}/snapshots",

@@ -29,8 +29,8 @@ Task<bool> is_device_readable(Device& device, uint64_t failed_check_count) {
     if (failed_check_count == 0) return first_address;
     return kSuperblockCount + (failed_check_count * kHashMultiplier >> 16) % (block_count - kSuperblockCount);
   };
-  // The superblocks are adjacent, so one defect can cover both.
-  if (!co_await is_any_readable(device, {0, 1, choose_address(block_count / 4)})) co_return false;
+  // The superblocks are adjacent, so one defect can cover both, and the used blocks after them.
+  if (!co_await is_any_readable(device, {0, 1, choose_address(block_count / 8 * 7)})) co_return false;
   co_return co_await is_any_readable(device, {block_count - 1, choose_address(block_count / 4 * 3)});
 }
 

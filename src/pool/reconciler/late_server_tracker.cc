@@ -1,5 +1,6 @@
 #include "pool/reconciler/late_server_tracker.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace fedpool::pool {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr Duration kReportLifetime = 5s;
 constexpr Duration kExclusionTime = 10min;
+constexpr Duration kMaxEvacuationDelay = 10min;
 
 }  // namespace
 
@@ -28,9 +30,10 @@ void LateServerTracker::add_report(uint64_t gateway_id, const std::set<ServerId>
   }
 }
 
-bool LateServerTracker::is_late(ServerId server_id, TimePoint now) const {
+bool LateServerTracker::is_late(ServerId server_id, TimePoint now, Duration min_late_time) const {
   const auto entry = late_periods_.find(server_id);
-  return entry != late_periods_.end() && now <= entry->second.end_time + kReportLifetime;
+  return entry != late_periods_.end() && now <= entry->second.end_time + kReportLifetime &&
+         entry->second.end_time - entry->second.start_time >= min_late_time;
 }
 
 std::set<ServerId> LateServerTracker::list_excluded_servers(TimePoint now, bool is_for_missing_standby) const {
@@ -40,6 +43,10 @@ std::set<ServerId> LateServerTracker::list_excluded_servers(TimePoint now, bool 
     if (now <= period.end_time + std::min(duration, kExclusionTime)) server_ids.insert(server_id);
   }
   return server_ids;
+}
+
+Duration get_evacuation_delay(uint32_t host_server_count) {
+  return std::min(kMaxEvacuationDelay, LateServerTracker::kMinLateTime * std::max(1U, host_server_count));
 }
 
 }  // namespace fedpool::pool

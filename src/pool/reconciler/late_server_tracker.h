@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <set>
 
@@ -18,7 +19,8 @@ class LateServerTracker {
   // `silent_ids` holds the servers that the manager cannot reach either.
   void add_report(uint64_t gateway_id, const std::set<ServerId>& late_ids, const std::set<ServerId>& silent_ids,
                   TimePoint now);
-  [[nodiscard]] bool is_late(ServerId server_id, TimePoint now) const;
+  // Whether most gateways report the server, in a LatePeriod that has lasted for `min_late_time`.
+  [[nodiscard]] bool is_late(ServerId server_id, TimePoint now, Duration min_late_time = kMinLateTime) const;
   // Returns the servers that were late recently. They should get no new member, although their reports have ended.
   // Only a member shows whether a server has recovered. With `is_for_missing_standby`, which copies no data, the
   // exclusion therefore lasts only half as long as the server has been late.
@@ -38,5 +40,10 @@ class LateServerTracker {
   std::map<uint64_t, Gateway> gateways_;
   std::map<ServerId, LatePeriod> late_periods_;  // A period includes interruptions that are shorter than an exclusion.
 };
+
+// Returns how long a server must be late before it is evacuated. A slow disk is reported by its server, so the cause is
+// the link or the processors of its host. All servers of that host are then evacuated through them, which costs as many
+// times more and adds to the load.
+[[nodiscard]] Duration get_evacuation_delay(uint32_t host_server_count);
 
 }  // namespace fedpool::pool

@@ -3,7 +3,7 @@
 ## Problem
 
 One server thread wrote 81,000 blocks a second against a roofline of 295,000, and read 139,000 against 232,000. The targets are 2.6 and 1.9
-times the 79,000 and 134,000 of 0.4.1. **Both are missed:** it now writes 1.3 times and reads 1.1 times as fast as before these changes.
+times the 79,000 and 134,000 of 0.4.1. **Both are missed:** it now writes 1.3 times as fast as before these changes, and the 8% that reads gained is within the noise.
 
 ## Method
 
@@ -15,7 +15,7 @@ Neither has hardware counters. Instructions and cache misses are from callgrind 
 
 ## Where the time goes
 
-Shares of the server's `perf` samples, in percent.
+Shares of the server's `perf` samples, in percent, from one run each under some steal. The times are from the runs without `perf`.
 
 | | Write, before | After | Read, before | After |
 |---|---|---|---|---|
@@ -63,7 +63,7 @@ the usage of all grants of the server, so its cost grew with the number of tenan
 writes subtract the most that they can need. A sold-out server has no such space, and still sums for each write beyond an allowance.
 
 **The event loop** used to receive from all links, then commit, then send, so 512 requests with their data left the cache between the stages. On the loaded host,
-where other processes take the shared cache, this change alone cut a read from 8.4 (6.2-10.1) to 5.1 (4.5-7.4) µs, and the first four changes cut a write from 18.2 (15.0-19.4) to 11.3 (10.7-12.7).
+where other processes take the shared cache, a prototype that finished after every event cut a read from 8.4 (6.2-10.1) to 5.1 (4.5-7.4) µs, and the first four changes cut a write from 18.2 (15.0-19.4) to 11.3 (10.7-12.7).
 A timeout still fires only after all input that preceded it.
 
 ## What gained nothing
@@ -99,7 +99,7 @@ Small requests gained nothing clear, and took 13% to 38% more CPU time on one se
 ## What stands in the way
 
 - **A flat profile.** No function of ours has 3% of a read or 2% of a write. The target for writes is 4.9 µs, of which the kernel, the cipher, the checksums and
-  the copies take 4.0. Our 4.5 µs would have to fall to 0.9. That needs one record for many writes of an object, with one admission and one pass over the index, and so a new journal format.
+  the copies take 4.1. Our 4.5 µs would have to fall to 0.8. That probably needs one record for many writes of an object, with one admission and one pass over the index, and so a new journal format.
 - **Reads** would have to take 3.9 µs, which is the roofline on this machine. What is not our code takes 4.0.
 - **I/O threads can take over only about 30% of a write and 35% of a read.** Six times the reads needs a store partition per thread, with a common allocator, journal order and shaper.
   The store's buffers have reference counts that are not atomic, and a fence relies on one thread for all of a member's writes.

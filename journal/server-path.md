@@ -58,6 +58,13 @@ Each row adds to the previous one.
 The last two rows are within the noise. Four volumes on six servers went from 54 (50-74) to 39 (35-43) µs of the servers per write, under steal and with link-time
 optimization; on the virtual disk, from 122 (97-310) to 63 (52-70).
 
+The gains are larger on the loaded host. Five alternating runs on six of its cores. The last two columns are of test builds, and the last column also has a newer gateway:
+
+| µs per request and server | 0.4.1 | Before | After |
+|---|---|---|---|
+| Write | 12.8 (10.3-13.2) | 11.9 (11.5-12.3) | 6.6 (6.1-8.3) |
+| Read | 9.0 (7.5-9.7) | 6.4 (5.3-6.6) | 4.4 (3.8-4.8) |
+
 **The space budget** was the hard case. The allowance of a full volume's grant holds few writes in flight. Each further one looked up its blocks and summed
 the usage of all grants of the server, so its cost grew with the number of tenants. Now each such sum leaves half of the free shared space as a bound, from which
 writes subtract the most that they can need. A sold-out server has no such space, and still sums for each write beyond an allowance.

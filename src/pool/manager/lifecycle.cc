@@ -214,14 +214,20 @@ Task<> Lifecycle::maintain_registration() {
 
 // A majority of a shard that has missed the deletion would serve its data as that of a new pool with the same name.
 Task<> Lifecycle::wait_for_deletion_confirmation() {
+  // An earlier manager has freed the name, so there is nothing left to protect.
+  const auto is_name_free = [&] { return absl::IsNotFound(registration_status_); };
   while (true) {
+    if (is_name_free()) {
+      deletion_confirmation_ = std::string();
+      break;
+    }
     deletion_confirmation_ = co_await confirm_pool_deletion(context_);
     if (deletion_confirmation_.ok()) break;
     is_confirmation_requested_ = false;
     context_.changed.notify_all();
     do {
       co_await sleep_for(context_.server.runtime, kConfirmationRetryDelay);
-    } while (!is_confirmation_requested_ && has_silent_majority(context_));
+    } while (!is_confirmation_requested_ && has_silent_majority(context_) && !is_name_free());
   }
   is_deletion_confirmed_ = true;
 }

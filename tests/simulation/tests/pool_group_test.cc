@@ -127,6 +127,21 @@ TEST(OrphanedGroup, IsDiscardedWithoutAQuorumOnceItsPoolIsDeleted) {
   EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::none_of(voters, has_group); }, 3min));
 }
 
+// No command lists the pool, so no operator would remove the server for which a second confirmation waits.
+TEST(OrphanedGroup, EndsIfItsManagerAndAReplicaFailJustAfterTheDeletion) {
+  LoadedCluster cluster;
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .copy_count = 1});
+  SimulatedServer& replica = cluster.get_server(cluster.get_pool_layout(pool_id).shards(0).replicas(0).server().name());
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+  cluster.find_manager(pool_id)->crash();
+  replica.crash();
+  const auto has_group = [&](const SimulatedServer& server) {
+    return server.find_group(consensus::GroupId{to_number(pool_id)}) != nullptr;
+  };
+  ASSERT_TRUE(std::ranges::any_of(cluster.get_servers(), has_group));
+  EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::none_of(cluster.get_servers(), has_group); }, 3min));
+}
+
 TEST(FailedVoter, IsNotDroppedFromSixWhileAnotherStays) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2});
   const PoolId pool_id = cluster.create_pool();

@@ -1,0 +1,38 @@
+# A continuous campaign of new seeds
+
+## Problem
+
+At most 20,000 seeds had run on any build, and about 1 in 4,000 failed. The goals are 200,000 default seeds, 5,000 of each focus and 50,000 of
+`snapshots`, which is about 35 CPU-hours at 0.3 to 0.6 s a seed.
+
+## Design
+
+`tools/run_campaign.py` runs ranges of 50 seeds, and picks the focus that is furthest behind its share. A new build takes over without a restart,
+and no seed runs twice. The counts are kept by commit, because a seed says little about another build.
+
+| Option | Verdict |
+|---|---|
+| The optimized build | Not used. It gains [9%](simulation.md) for two further full builds, and the simulator changed every 15 minutes. |
+| Idle priority on a shared machine | Used. With the kernel's autogroups, `chrt --idle` still takes the share of one session: 600 to 1,900 seeds a minute at a load of 60 to 110, and 6,000 on the idle machine. With the autogroup at nice 19, it was 15. |
+
+## Findings
+
+All figures are simulated.
+
+| Seed | Focus | Result |
+|---|---|---|
+| 910054797, 910062007 | `snapshots` | [A read that was not linearizable](bugs/failed_writes/writer-skips-write-below-held-tail.md) |
+| 910028273 | Default | [A link that never timed out](bugs/overload/idle-link-with-lost-ping.md) |
+| 910024784 | `identities` | [A change of the voters without a quorum](bugs/group_rebuild/leader-without-quorum-changes-voters.md) |
+| 910076381 | `snapshots` | [Bad blocks that counted as an outage](bugs/corruption/unreadable-superblocks-stop-move.md) |
+| 910089807 | `damaged_blocks` | [A group that outlived its pool](bugs/deletion_guard/deleted-pool-keeps-its-group.md) |
+
+Two failures are waits and reports that the guarantees allow, but the checker does not. It is unchanged, so such seeds still count as failed.
+
+| Seed | Focus | Case |
+|---|---|---|
+| 910046609 | Default | A recovery has left one of five replicas, and its host reboots. The shard waits for `server confirm`, since that disk is the only holder. The checker assumes that a converged shard has all its copies. |
+| 910081040 | `lost_racks` | `cluster recover` runs 9.8 s after the start of a rebooted member, which `--trust-host-record` verifies after 10 s. The event says that the shard continues with the data that remains, although nothing is lost. The checker trusts the record at once. |
+
+`full_disks` still fails 2 of 1,500 seeds, for the [known causes](reserved-space.md#failed-rewrites-accumulate). Seven directed variants of a failed
+trim of a whole volume, on sold-out disks of 64 MiB and 500 GiB, did not reproduce them.

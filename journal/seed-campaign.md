@@ -13,7 +13,7 @@ and no seed runs twice. The counts are kept by commit, because a seed says littl
 | Option | Verdict |
 |---|---|
 | The optimized build | Not used. It gains [9%](simulation.md) for two further full builds, and the simulator changed every 15 minutes. |
-| Idle priority on a shared machine | Used. With the kernel's autogroups, `chrt --idle` still takes the share of one session: 600 to 1,900 seeds a minute at a load of 60 to 110, and 6,000 on the idle machine. With the autogroup at nice 19, it was 15. |
+| Idle priority on a shared machine | Used. With the kernel's autogroups, `chrt --idle` still takes the share of one session: 600 to 1,900 seeds a minute at a load of 60 to 110, and about 5,000 while the machine was mostly idle. With the autogroup at nice 19, it was 15. |
 
 ## Findings
 

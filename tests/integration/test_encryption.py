@@ -134,6 +134,15 @@ def test_unaligned_writes_trims_snapshots_and_changed_blocks(fleet: Fleet) -> No
     assert [line.split()[:2] for line in extents.splitlines() if "dirty" in line] == [[str(MIB), str(BLOCK_BYTES)]]
 
 
+def test_no_clone_enters_or_leaves_an_encrypted_pool(fleet: Fleet) -> None:
+    fleet.create_volume("plain", "1MiB")
+    fleet.cli.run("pool", "set", "plain", "--capacity=16MiB")
+    for source, clone, message in [("db", "plain", "cannot be cloned"), ("plain", "db", "cannot have clones")]:
+        fleet.cli.run("snapshot", "create", f"{source}/disk@first")
+        assert message in fleet.cli.run_unchecked("volume", "clone", f"{source}/disk@first", f"{clone}/copy").stderr
+    assert len(fleet.cli.run_json("volume", "list")) == 2
+
+
 def test_vhost_user_shares_the_plaintext_with_nbd(fleet: Fleet) -> None:
     socket_path = fleet.directory / "disk.sock"
     fleet.add_gateway("guests", key_command=fleet.directory / "keys.sh", vhost_user=f"db/disk={socket_path}")

@@ -45,12 +45,7 @@ def run_verified_load(cluster: LocalCluster, uri: str) -> Iterator[None]:
         load.wait_for_prefill()
         load.start_workload()
         yield
-        load.stop_workload()
-        load.wait_for_workload()
-        load.start_verification()
-        result = load.read_result()
-    if not result.is_correct:
-        raise RuntimeError(f"the load failed: {result}")
+        result = load.stop_and_verify()
     print(f"  load: write p99 {result.write_p99_ms:.1f} ms, slowest write {result.max_write_latency_ms:.0f} ms")
     print(f"  missed windows at a p99 of {P99_MS} ms: {cluster.cli.run_json('pool', 'slo', 'db')['windows_missed']}")
 

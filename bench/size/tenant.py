@@ -42,15 +42,7 @@ class Tenant:
             load.wait_for_prefill()
             load.start_workload()
             yield
-            load.stop_workload()
-            load.wait_for_workload()
-            load.start_verification()
-            result = load.read_result()
-        if not result.is_correct:
-            raise RuntimeError(
-                f"{self._uri}: error_count={result.error_count} violation_count={result.violation_count}"
-            )
-        self._results.append(result)
+            self._results.append(load.stop_and_verify())
 
     @property
     def longest_request_ms(self) -> float:

@@ -108,10 +108,6 @@ class LoadProcess:
     def start_workload(self) -> None:
         print(file=self._process.stdin)
 
-    def stop_workload(self) -> None:
-        """Optional: end the workload before its duration_s."""
-        self._process.send_signal(signal.SIGUSR1)
-
     def wait_for_workload(self) -> LoadResult:
         """Return the result so far, in which is_readable is False."""
         return LoadResult(**json.loads(self._read_line("workload")))
@@ -121,6 +117,21 @@ class LoadProcess:
 
     def read_result(self) -> LoadResult:
         return LoadResult(**json.loads(self._read_line("verification")))
+
+    def stop_and_verify(self) -> LoadResult:
+        """End the workload before its duration_s, instead of calling the three methods above.
+
+        Raise RuntimeError after a failed request or a wrong answer.
+        """
+        self._process.send_signal(signal.SIGUSR1)
+        self.wait_for_workload()
+        self.start_verification()
+        result = self.read_result()
+        if not result.is_correct:
+            raise RuntimeError(
+                f"{self._uri}: error_count={result.error_count} violation_count={result.violation_count}"
+            )
+        return result
 
     def close(self) -> None:
         self._process.kill()

@@ -27,6 +27,16 @@ inline testing::AssertionResult wait_for_state(LoadedCluster& cluster, PoolId po
   return testing::AssertionFailure() << "reasons: " << reasons;
 }
 
+// Waits until the pool has converged without `server` among its members.
+inline bool wait_for_replacement(LoadedCluster& cluster, PoolId pool_id, const SimulatedServer& server,
+                                 Duration timeout) {
+  const auto is_replaced = [&] {
+    return cluster.is_pool_converged(pool_id) &&
+           std::ranges::count(cluster.get_pool_status(pool_id).members(), server.get_name()) == 0;
+  };
+  return cluster.wait_until(is_replaced, timeout, 1s);
+}
+
 inline std::vector<SimulatedServer*> list_voters(LoadedCluster& cluster, consensus::GroupId group_id) {
   std::vector<SimulatedServer*> servers;
   for (const proto::ServerRef& voter : cluster.find_leader(group_id)->find_group(group_id)->get_voters()) {

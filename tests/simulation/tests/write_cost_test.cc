@@ -78,12 +78,7 @@ TEST(WriteCost, FleetThatIsSoldUpToItsReserveRepairsARack) {
   const PoolId pool_id = cluster.create_loaded_pool(options);
   SimulatedServer& server = cluster.get_plain_member(pool_id);
   server.crash();
-  EXPECT_TRUE(cluster.wait_until(
-      [&] {
-        return cluster.is_pool_converged(pool_id) &&
-               std::ranges::count(cluster.get_pool_status(pool_id).members(), server.get_name()) == 0;
-      },
-      300s, 1s));
+  EXPECT_TRUE(wait_for_replacement(cluster, pool_id, server, 300s));
 }
 
 }  // namespace

@@ -19,6 +19,20 @@ class Corruption : public ShardFixture {
     return gateway;
   }
 
+  // `crashed` writes kCorruptBlock only to servers[0], whose copy then becomes corrupt. Waits for its repair.
+  void corrupt_and_repair_unacknowledged_write(Gateway& crashed) {
+    cut_links(crashed, {1, 2, 3});
+    start_write(crashed, kCorruptBlock, 3);
+    simulation.advance_time(2ms);
+    crashed.process.crash(simulation::CrashKind::kPowerLoss);
+    simulation.advance_time(5s);
+    corrupt_blocks(0, 3);
+    ASSERT_TRUE(simulation.wait_until([&] { return servers[0].get_status().needs_sync; }, 10min));
+    commit_config(replication::renew_config(config));
+    converge_shard();
+    ASSERT_TRUE(simulation.wait_until([&] { return servers[0].get_status().corrupt_block_count == 0; }, 10s));
+  }
+
   void expect_one_lost_block(Gateway& gateway) {
     EXPECT_EQ(read_block(gateway, kCorruptBlock), kFailedRead);
     for (const uint64_t block : {kCorruptBlock - 1, kCorruptBlock + 1, kBlockCount - 1}) {
@@ -181,16 +195,7 @@ TEST_F(Corruption, SalvageSourceWithALowerVersionDoesNotRollBackALostWrite) {
 
 TEST_F(Corruption, OnlyCopyOfAnUnacknowledgedWriteIsRepairedWithoutAGateway) {
   Gateway& crashed = fill_shard(3);
-  cut_links(crashed, {1, 2, 3});
-  start_write(crashed, kCorruptBlock, 3);
-  simulation.advance_time(2ms);
-  crashed.process.crash(simulation::CrashKind::kPowerLoss);
-  simulation.advance_time(5s);
-  corrupt_blocks(0, 3);
-  ASSERT_TRUE(simulation.wait_until([&] { return servers[0].get_status().needs_sync; }, 10min));
-  commit_config(replication::renew_config(config));
-  converge_shard();
-  EXPECT_TRUE(simulation.wait_until([&] { return servers[0].get_status().corrupt_block_count == 0; }, 10s));
+  ASSERT_NO_FATAL_FAILURE(corrupt_and_repair_unacknowledged_write(crashed));
   stop_server(1);
   EXPECT_EQ(read_block(add_gateway(), kCorruptBlock), 2);
 }
@@ -208,16 +213,7 @@ TEST_F(Corruption, RepairOfAnUnacknowledgedWriteTurnsNoZerosIntoAHole) {
     ASSERT_OK(simulation.run_task(crashed.volume.write_zeroes(kCorruptBlock * kBlockBytes, kBlockBytes, crashed)));
   for (int count = 0; count < 2; ++count)
     ASSERT_OK(simulation.run_task(crashed.volume.write(0, Buffer::allocate_zeroed(kBlockBytes), crashed)));
-  cut_links(crashed, {1, 2, 3});
-  start_write(crashed, kCorruptBlock, 3);
-  simulation.advance_time(2ms);
-  crashed.process.crash(simulation::CrashKind::kPowerLoss);
-  simulation.advance_time(5s);
-  corrupt_blocks(0, 3);
-  ASSERT_TRUE(simulation.wait_until([&] { return servers[0].get_status().needs_sync; }, 10min));
-  commit_config(replication::renew_config(config));
-  converge_shard();
-  ASSERT_TRUE(simulation.wait_until([&] { return servers[0].get_status().corrupt_block_count == 0; }, 10s));
+  ASSERT_NO_FATAL_FAILURE(corrupt_and_repair_unacknowledged_write(crashed));
   EXPECT_NE(get_kind(), replication::EntryKind::kHole);
   stop_server(1);
   EXPECT_EQ(read_block(add_gateway(), kCorruptBlock), 0);

@@ -51,3 +51,13 @@ now succeed without a move. Its cold start passed before too. The simulator char
 
 A rack that suddenly lags by 3 s keeps its replicas now, in 12 of 12 seeds. From 3.5 s on it loses some in all 12: its links close before
 the first answer, and until a new one has an answer, it looks like a paused rack.
+
+## A tenth of the fleet
+
+Real processes at 7c270a41 on 45 shared machines with 4 vCPUs (`bench/fleet --attached-volume-count 20000`): 1,800 servers and 400 pools. One run. Every volume connects at once, and
+writes and verifies a block in each of 16 stripes. **The target of 60 s without an error or a move is missed:** half were done after 24 s, 90% after 55 s and the last after 86 s.
+58 handshakes were refused, 30 to 60 s after the start. There were 70 moves and 13 elections, and no wrong block. The processors were 86% busy, including 11% of steal.
+
+Most pools' last move was off one of five servers that managed a pool on 400 to 700 servers, and four of the widest pools elected a new manager. So the likely limit is the single event loop of such a manager,
+which every gateway with a volume of its pool connects to and asks for the layout. It was not profiled. The late datagrams of [slow hosts](slow-hosts.md) did not prevent these moves.
+Not tried: letting the followers answer a layout request after a confirmation by the manager, which would divide that work by six.

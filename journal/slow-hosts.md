@@ -49,3 +49,8 @@ calls, where the test had permitted 28 (simulated). The allocation still scans t
 - **The slow host still delays the others' requests.** In this model it is an eighth of the fleet, so half of the shards have a member on it. The other hosts'
   packets rise from 420 to 620 a second. Raft messages quadruple, and each new config costs a synchronization, a fence and a seal. Gateways keep sending it every write.
 - A queue above 20 s that builds up at once still starts moves, and requests of the gateways on that host fail.
+
+## On real machines
+
+One rehearsal at 7c270a41, with 1,800 servers on 45 machines, had no move in an untouched pool and no I/O error. During its rack failure, `cluster status` took at most 0.9 s, `pool list` 1.6 s and `/metrics` 0.8 s.
+Its machines had half as many servers each as those of the full run, so it does not show the gain by itself.

@@ -5,6 +5,7 @@
 
 #include "model_server.h"
 #include "replication/config_transitions.h"
+#include "replication/epoch_record.h"
 #include "replication/sync_sources.h"
 #include "runtime/condition.h"
 
@@ -31,6 +32,8 @@ class ModelReplicaHost final : public replication::ReplicaHost {
   Task<> remove_replica(GrantId grant_id) override {
     replicas_.erase(grant_id);
     server_.disk.replica_bytes.erase(grant_id);
+    if (auto record = server_.disk.metadata.extract(replication::make_initial_epoch_record(grant_id).key))
+      server_.disk.metadata_bytes -= record.key().size() + record.mapped()->size();
     co_return;
   }
 

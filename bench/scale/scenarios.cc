@@ -169,9 +169,12 @@ void print_growth(Fleet& fleet, Duration elapsed_time) {
     for (const auto& [key, value] : server.disk.metadata)
       bytes_by_prefix[key.substr(0, key.find('/'))] += key.size() + value->size();
   }
+  uint64_t membership_count = 0;
+  for (const auto& [name, pool] : fleet.inspect_pools()) membership_count += list_pool_servers(pool.status).size();
   const struct mallinfo2 heap = mallinfo2();
-  fmt::print(stderr, "churn_hours={} servers={} known_servers={} heap_kib={} metadata_bytes:", elapsed_time / 1h,
-             server_count, known_count / server_count, (heap.uordblks + heap.hblkhd) / server_count / kKiB);
+  fmt::print(stderr, "churn_hours={} servers={} known_servers={} servers_per_pool={} heap_kib={} metadata_bytes:",
+             elapsed_time / 1h, server_count, known_count / server_count, membership_count / fleet.get_pool_count(),
+             (heap.uordblks + heap.hblkhd) / server_count / kKiB);
   for (const auto& [prefix, bytes] : bytes_by_prefix) fmt::print(stderr, " {}={}", prefix, bytes / server_count);
   fmt::print(stderr, "\n");
 }

@@ -285,6 +285,7 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::remove_unused_servers(s
   }
   if (!servers.empty()) servers = co_await resolver_.select_unused_servers(std::move(servers));
   std::vector<ServerId> server_ids;
+  server_ids.reserve(servers.size());
   for (const proto::ServerRef& server : servers) server_ids.push_back(get_server_id(server));
   if (!server_ids.empty()) FEDPOOL_CO_RETURN_IF_ERROR(co_await fleet_.remove_servers(std::move(server_ids)));
   co_return servers;

@@ -20,8 +20,9 @@ constexpr uint64_t kRequestStateBytes = 4 * kKiB;
 constexpr uint64_t kDescriptorBytes = 32;
 // Zeroing has no payload, but keeps the state of a write for each shard that it covers.
 constexpr uint64_t kZeroingBytesPerStateByte = 256;
-// After requests of this total charge, the event loop handles the input of the other volumes.
-constexpr uint64_t kStepBudgetBytes = 2 * kMiB;
+// After requests of this total charge, the event loop sends their frames and handles its other input. The I/O threads
+// and the servers then work while the rest of a deep queue starts.
+constexpr uint64_t kStepBudgetBytes = 256 * kKiB;
 
 bool is_transient(const Status& status) {
   return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) || absl::IsResourceExhausted(status) ||

@@ -160,7 +160,10 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
   co_return response;
 }
 
-// For admin_client_clones.cc and admin_client_snapshots.cc.
+// For the other admin_client_*.cc files.
+template Task<Result<proto::RollBackVolumeRequest::Response>> AdminClient::call_manager(std::string,
+                                                                                        proto::RollBackVolumeRequest,
+                                                                                        std::string*);
 template Task<Result<proto::FlattenVolumeRequest::Response>> AdminClient::call_manager(std::string,
                                                                                        proto::FlattenVolumeRequest,
                                                                                        std::string*);

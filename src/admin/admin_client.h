@@ -43,6 +43,7 @@ struct VolumeInfo {
   std::optional<proto::ExclusiveState> exclusive;
   std::optional<proto::VolumeSource> source;
   std::optional<proto::VolumeRetention> retention;
+  std::optional<proto::VolumeRollback> rollback;
 
   // By pool name and volume name.
   bool operator<(const VolumeInfo& other) const {
@@ -63,8 +64,18 @@ VolumeInfo make_volume_info(const auto& pool, const auto& volume) {
           volume.labels(),
           volume.has_exclusive() ? std::optional(volume.exclusive()) : std::nullopt,
           volume.has_source() ? std::optional(volume.source()) : std::nullopt,
-          volume.has_retention() ? std::optional(volume.retention()) : std::nullopt};
+          volume.has_retention() ? std::optional(volume.retention()) : std::nullopt,
+          volume.has_rollback() ? std::optional(volume.rollback()) : std::nullopt};
 }
+
+std::string format_rollback_state(const proto::VolumeRollback& rollback);
+
+// See proto::RollBackVolumeRequest.
+struct RollbackOptions {
+  bool discards_newer = false;
+  bool aborts = false;
+  bool waits = true;  // Until the end, through any outage. Otherwise for some seconds after the start.
+};
 
 // Both require a clone. The name is POOL/VOLUME@NAME.
 std::string format_source_name(const VolumeInfo& volume);
@@ -280,6 +291,9 @@ class AdminClient {
   // Sorted by volume name, and then oldest first. An empty `volume_name` stands for all.
   Task<Result<std::vector<SnapshotInfo>>> list_snapshots(std::string pool_name, std::string volume_name = "");
   Task<Status> delete_snapshot(ExportName name, std::string* warning = nullptr);
+  // Joins a rollback to the same snapshot that is in progress.
+  Task<Result<proto::VolumeRollback>> roll_back_volume(ExportName name, RollbackOptions options = {},
+                                                       std::string* warning = nullptr);
   Task<Status> set_snapshot_hold(ExportName name, bool is_held, std::string* warning = nullptr);
 
   // The identity of a credential is "POOL+LABEL". Issuing it again returns the same key.

@@ -288,6 +288,14 @@ Reply clone_volume(const ApiCall& call) {
   co_return make_creation_response(creation->first);
 }
 
+template <bool kAborts>
+Reply roll_back_volume(const ApiCall& call) {
+  const Result<proto::VolumeRollback> rollback = co_await call.admin.roll_back_volume(
+      get_snapshot_name(call), {.discards_newer = call.discards_newer, .aborts = kAborts, .waits = false},
+      call.warning);
+  co_return make_response(rollback);
+}
+
 Reply flatten_volume(const ApiCall& call) {
   co_return make_response(
       co_await call.admin.flatten_volume(call.names[0], call.names[1], /*waits=*/false, call.warning));
@@ -450,6 +458,13 @@ std::span<const ApiRoute> get_api_routes() {
        clone_volume,
        {},
        {"size_bytes", "max_iops", "max_bandwidth", "labels", "exclusive"}},
+      {"POST",
+       "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/rollback",
+       roll_back_volume<false>,
+       {},
+       {},
+       {"discard_newer"}},
+      {"DELETE", "/api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/rollback", roll_back_volume<true>},
       {"PUT", "/api/v1/pools/{pool}/volumes/{volume}/flatten", flatten_volume},
       {"GET", "/api/v1/pools/{pool}/credentials", list_credentials},
       {"PUT", "/api/v1/pools/{pool}/credentials/{label}", issue_credential},

@@ -24,6 +24,7 @@ struct ApiCall {
   std::string pool_name;                  // Of the query; empty if it has none.
   std::vector<std::string> volume_names;  // Of the query.
   bool is_expendable = false;
+  bool discards_newer = false;
   bool is_dry_run = false;
   bool requires_headroom = false;
   bool is_forced = false;

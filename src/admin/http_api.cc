@@ -68,6 +68,7 @@ Status parse_query_value(const std::string& name, const std::string& text, ApiCa
     return absl::OkStatus();
   }
   const std::map<std::string, bool*> switches{{"expendable", &call.is_expendable},
+                                              {"discard_newer", &call.discards_newer},
                                               {"dry_run", &call.is_dry_run},
                                               {"force", &call.is_forced},
                                               {"require_headroom", &call.requires_headroom},

@@ -197,6 +197,10 @@ Json make_json(const proto::PoolEvent& event) {
           {"bids", make_array(event.bids(), make_bid)}};
 }
 
+Json make_json(const proto::VolumeRollback& rollback) {
+  return {{"snapshot", rollback.snapshot_name()}, {"state", format_rollback_state(rollback)}};
+}
+
 Json make_json(const VolumeInfo& volume) {
   Json document = add_limits({{"name", volume.pool_name + "/" + volume.volume_name},
                               {"pool", volume.pool_name},
@@ -209,6 +213,7 @@ Json make_json(const VolumeInfo& volume) {
     document["source"] = format_source_name(volume);
     document["source_state"] = format_source_state(volume);
   }
+  if (volume.rollback) document["rollback"] = make_json(*volume.rollback);
   if (const auto& exclusive = volume.exclusive) {
     document["exclusive"] = true;
     document["holder"] = exclusive->holder().empty() ? Json() : Json(exclusive->holder());

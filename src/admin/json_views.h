@@ -27,6 +27,7 @@ Json make_json(const proto::PoolTarget& target);
 Json make_json(const proto::MoveStatus& move);
 Json make_json(const proto::PoolStatus& pool, PoolDetail detail = PoolDetail::kFull);
 Json make_json(const proto::PoolEvent& event);
+Json make_json(const proto::VolumeRollback& rollback);
 Json make_json(const VolumeInfo& volume);
 Json make_json(const VolumeDetails& details);
 Json make_json(const SnapshotInfo& snapshot);

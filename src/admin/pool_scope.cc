@@ -18,6 +18,8 @@ Status check_pool_scope(const PoolScope& pool, const ApiRoute& route, const std:
       "PUT /api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}",
       "DELETE /api/v1/pools/{pool}/volumes/{volume}/releases/{gateway}",
       "PUT /api/v1/pools/{pool}/volumes/{volume}/flatten",
+      "POST /api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/rollback",
+      "DELETE /api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/rollback",
       "PUT /api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/clones/{clone}",
       "GET /api/v1/pools/{pool}/snapshots",
       "PUT /api/v1/pools/{pool}/snapshots/{snapshot}",

@@ -384,6 +384,10 @@ std::string format_text(const admin::VolumeDetails& details) {
     summary.add_row({"Clone of", fmt::format("{} ({})", admin::format_source_name(details.volume),
                                              admin::format_source_state(details.volume))});
   }
+  if (const auto& rollback = details.volume.rollback) {
+    summary.add_row(
+        {"Rollback", fmt::format("to {}: {}", rollback->snapshot_name(), admin::format_rollback_state(*rollback))});
+  }
   if (const auto& exclusive = details.volume.exclusive) {
     summary.add_row({"Exclusive", exclusive->holder().empty() ? "no holder" : "held by " + exclusive->holder()});
     if (!exclusive->released_gateways().empty())

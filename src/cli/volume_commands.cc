@@ -50,6 +50,19 @@ Task<Status> clone_volume(Session session) {
   co_return absl::OkStatus();
 }
 
+Task<Status> roll_back_volume(Session session) {
+  const Arguments& arguments = session.arguments;
+  const ExportName name = ExportName::parse_snapshot(arguments.get_text("POOL/VOLUME@NAME")).value();
+  const admin::RollbackOptions options{arguments.is_enabled("--discard-newer"), arguments.is_enabled("--abort")};
+  if (options.discards_newer && options.aborts)
+    co_return absl::InvalidArgumentError("--abort cannot be combined with --discard-newer");
+  const Result<proto::VolumeRollback> rollback = co_await session.admin.roll_back_volume(name, options);
+  FEDPOOL_CO_RETURN_IF_ERROR(rollback.status());
+  print_line("Volume {}/{} {} rolled back to {}", name.pool_name, name.volume_name,
+             rollback->state() == proto::VolumeRollback::FINISHED ? "is" : "is only partly", name.snapshot_name);
+  co_return absl::OkStatus();
+}
+
 Task<Status> flatten_volume(Session session) {
   const std::vector<std::string> names = session.arguments.get_items(kVolumeArgument);
   const bool waits = session.arguments.is_enabled("--wait");
@@ -175,6 +188,21 @@ CommandGroup make_volume_commands() {
                    "clone's own earlier snapshots still need the source.",
         .parameters = {export_name, {.name = "--wait", .help = "Return once the copy is complete"}},
         .run = run_in_session<flatten_volume>},
+       {.name = "rollback",
+        .summary = "Give a volume the contents of one of its snapshots",
+        .details =
+            "What was written since the newest snapshot is lost. The volume must be detached, and refuses clients "
+            "until the end. It keeps its size. An interrupted command does not stop the rollback; repeat it to "
+            "wait for the end.",
+        .example = "db/disk@monday",
+        .parameters =
+            {{.name = "POOL/VOLUME@NAME",
+              .type = ValueType::kSnapshotName,
+              .help = "Name of the snapshot",
+              .is_required = true},
+             {.name = "--discard-newer", .help = "Delete the newer snapshots, so that no snapshot space is needed"},
+             {.name = "--abort", .help = "End a rollback that cannot finish, and leave the volume partly restored"}},
+        .run = run_in_session<roll_back_volume>},
        {.name = "set",
         .summary = "Change the settings of a volume online",
         .details = "A limit applies to attached clients within 5 s. Requests above it wait, and count as no miss.",

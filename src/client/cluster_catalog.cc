@@ -4,9 +4,11 @@
 
 #include "client/pool_finder.h"
 #include "client/snapshot/pool_poller.h"
+#include "client/snapshot/rollback_task.h"
 #include "client/snapshot/snapshot_tasks.h"
 #include "client/snapshot/striped_snapshot.h"
 #include "client/volume/striped_volume.h"
+#include "pool/snapshots/rollback_commands.h"
 #include "pool/state/retention.h"
 #include "runtime/parallel.h"
 #include "runtime/step_queue.h"
@@ -58,6 +60,8 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     FEDPOOL_CO_RETURN_IF_ERROR(check_export_name(name));
     const Result<PoolFinder::Lookup> lookup = co_await find_volume(name, nullptr);
     if (!lookup.ok()) co_return lookup.status();
+    if (is_current_volume(*lookup, name))
+      FEDPOOL_CO_RETURN_IF_ERROR(pool::check_no_rollback(name.pool_name, *lookup->volume));
     co_return co_await open_tenant_volume(name, *lookup);
   }
 
@@ -80,16 +84,19 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
   Task<Status> run_task(const proto::SnapshotTask& task) override {
     std::vector<VolumePtr> volumes(task.volumes_size());
     const auto open_task_volume = [&](size_t index) -> Task<Status> {
-      const proto::VolumeLayout& layout = task.volumes(static_cast<int>(index));
-      const std::string unique_id = make_unique_volume_id(PoolId{task.pool_id()}, VolumeId{layout.volume_id()});
-      Result<VolumePtr> volume =
-          co_await find_known_volume({task.pool_name(), layout.name(), unique_id}, layout.size_bytes());
+      Result<VolumePtr> volume = co_await find_task_volume(task, task.volumes(static_cast<int>(index)));
       if (volume.ok()) volumes[index] = *volume;
       co_return volume.status();
     };
     FEDPOOL_CO_RETURN_IF_ERROR(
         co_await run_until_failure(gateway_.runtime, volumes.size(), volumes.size(), open_task_volume));
     co_return co_await run_snapshot_task(task, std::move(volumes));
+  }
+
+  Task<Result<pool::ShardBytes>> measure_rollback(const proto::SnapshotTask& task) override {
+    const Result<VolumePtr> volume = co_await find_task_volume(task, task.volumes(0));
+    if (!volume.ok()) co_return volume.status();
+    co_return co_await client::measure_rollback(**volume, task.volumes(0));
   }
 
   Task<> flush_usage() override {
@@ -200,6 +207,11 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     const bool is_usable = known != volumes_.end() && known->second->get_unique_id() == name.unique_id &&
                            known->second->get_size_bytes() >= size_bytes;
     return is_usable ? known->second : nullptr;
+  }
+
+  Task<Result<VolumePtr>> find_task_volume(const proto::SnapshotTask& task, const proto::VolumeLayout& layout) {
+    const std::string unique_id = make_unique_volume_id(PoolId{task.pool_id()}, VolumeId{layout.volume_id()});
+    return find_known_volume({task.pool_name(), layout.name(), unique_id}, layout.size_bytes());
   }
 
   Task<Result<VolumePtr>> find_known_volume(ExportName name, uint64_t size_bytes) {

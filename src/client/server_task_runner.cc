@@ -17,7 +17,15 @@ class ServerTaskRunner final : public pool::TaskRunner {
  public:
   ServerTaskRunner(Runtime& runtime, const server::ServerOptions& options) : runtime_(runtime), options_(options) {}
 
-  Task<Status> run_task(const proto::SnapshotTask& task) override {
+  Task<Status> run_task(const proto::SnapshotTask& task) override { return call_runner(&TaskRunner::run_task, task); }
+  Task<Result<pool::ShardBytes>> measure_rollback(const proto::SnapshotTask& task) override {
+    return call_runner(&TaskRunner::measure_rollback, task);
+  }
+
+ private:
+  template <typename Value>
+  Task<Value> call_runner(Task<Value> (TaskRunner::*method)(const proto::SnapshotTask&),
+                          const proto::SnapshotTask& task) {
     if (!gateway_) {
       // The replicas receive the data frames of the server's own endpoint.
       Result<std::unique_ptr<rpc::Endpoint>> endpoint =
@@ -30,10 +38,9 @@ class ServerTaskRunner final : public pool::TaskRunner {
     }
     const ScopedIncrement running(task_count_);
     const absl::Cleanup start_timer = [this] { idle_timer_.start_after(kIdleTimeout); };
-    co_return co_await gateway_->runner->run_task(task);
+    co_return co_await (*gateway_->runner.*method)(task);
   }
 
- private:
   struct Gateway {
     Gateway(Runtime& runtime, std::unique_ptr<rpc::Endpoint> own_endpoint, const Address& server_address)
         : endpoint(std::move(own_endpoint)),

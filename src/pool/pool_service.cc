@@ -61,11 +61,12 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
       }));
   registrations_.push_back(server.endpoint.serve<proto::GetConfigBoundRequest>(
       [this](proto::GetConfigBoundRequest request) { return handle_request(std::move(request)); }));
-  std::ranges::move(rpc::serve_methods<proto::CreateSnapshotRequest, proto::DeleteSnapshotRequest,
-                                       proto::SetSnapshotHoldRequest, proto::PollTasksRequest, proto::FinishTaskRequest,
-                                       proto::GetUsageRequest, proto::FlattenVolumeRequest>(
-                        server.endpoint, [this](auto request) { return handle_request(std::move(request)); }),
-                    std::back_inserter(registrations_));
+  std::ranges::move(
+      rpc::serve_methods<proto::CreateSnapshotRequest, proto::DeleteSnapshotRequest, proto::SetSnapshotHoldRequest,
+                         proto::PollTasksRequest, proto::FinishTaskRequest, proto::GetUsageRequest,
+                         proto::FlattenVolumeRequest, proto::RollBackVolumeRequest>(
+          server.endpoint, [this](auto request) { return handle_request(std::move(request)); }),
+      std::back_inserter(registrations_));
   agent.get_replica_host().set_resumption_hooks(make_resumption_hooks());
 }
 

@@ -17,4 +17,9 @@ bool has_unexpired_snapshot(const proto::VolumeLayout& volume);
 // Uses shard_bitmap wherever that is smaller.
 void compact_volume(proto::VolumeLayout& volume);
 
+inline bool is_in_progress(const proto::VolumeRollback& rollback) {
+  return rollback.state() == proto::VolumeRollback::COPYING || rollback.state() == proto::VolumeRollback::FINISHING ||
+         rollback.state() == proto::VolumeRollback::ABORTING;
+}
+
 }  // namespace fedpool::replication

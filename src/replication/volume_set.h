@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "replication/layout.pb.h"
 
 namespace fedpool::replication {
 
@@ -16,7 +17,8 @@ struct VolumeSet {
   absl::btree_map<VolumeId, uint64_t> slot_blocks;  // Of those that have ever had a snapshot.
   absl::btree_map<VolumeId, std::string> holders;   // Of the exclusive ones. See proto::ExclusiveState.
   absl::btree_set<VolumeId> retained_ids;           // See proto::VolumeRetention.
-  uint64_t revision = 0;                            // Of the catalog.
+  absl::btree_map<VolumeId, proto::VolumeRollback> rollbacks;
+  uint64_t revision = 0;  // Of the catalog.
 
   [[nodiscard]] bool is_deleted(VolumeId volume_id) const {
     return volume_id < next_id && !live_ids.contains(volume_id);

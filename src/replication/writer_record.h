@@ -12,6 +12,7 @@ inline proto::WriterRecord make_writer_record(uint64_t revision, const proto::Vo
   record.set_revision(revision);
   if (volume.has_exclusive()) record.set_holder(volume.exclusive().holder());
   record.set_is_retained(volume.has_retention());
+  if (volume.has_rollback()) *record.mutable_rollback() = volume.rollback();
   return record;
 }
 

@@ -128,6 +128,11 @@ Description describe_request(const proto::SetSnapshotHoldRequest& request) {
                      request.volume_name(), request.snapshot_id());
 }
 
+Description describe_request(const proto::RollBackVolumeRequest& request) {
+  return fmt::format("volume rollback abort={} discard_newer={} volume={} snapshot_id={}", request.aborts(),
+                     request.discards_newer(), request.name(), request.snapshot_id());
+}
+
 Description describe_request(const proto::FlattenVolumeRequest& request) {
   return "volume flatten volume=" + request.name();
 }
@@ -167,7 +172,7 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
                       proto::SetVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
                       proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::RecoverPoolRequest,
                       proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest, proto::RestoreVolumeRequest,
-                      proto::FlattenVolumeRequest>();
+                      proto::FlattenVolumeRequest, proto::RollBackVolumeRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -94,6 +94,7 @@ else()
       watermark_passes_queue)
   list(TRANSFORM SNAPSHOT_BUGS PREPEND snapshot.)
   add_planted_bug_test(snapshots "" ${SNAPSHOT_BUGS})
+  add_planted_bug_test(snapshots "not linearizable" rollback.admit_tenants rollback.skip_trimmed_blocks)
   set(CLONE_BUGS
       flatten_without_check partial_write_ignores_source preserve_hole_as_zeros report_hole_as_zeros rewrite_ignores_kind
       trim_ignores_kind trim_skips_unwritten)

@@ -482,6 +482,30 @@ paths:
         "200": {$ref: "#/components/responses/Creation"}
         "201": {$ref: "#/components/responses/Creation"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/pools/{pool}/volumes/{volume}/snapshots/{snapshot}/rollback:
+    parameters:
+      - {$ref: "#/components/parameters/pool"}
+      - {$ref: "#/components/parameters/volume"}
+      - {$ref: "#/components/parameters/snapshot"}
+    post:
+      operationId: rollBackVolume
+      summary: >-
+        Start to give a detached volume the contents of the snapshot, and wait up to 5 s for the end. Poll the volume's
+        rollback field afterwards, because a repetition after the end starts another rollback.
+      parameters: [{name: discard_newer, in: query, description: Delete the newer snapshots., schema: {type: boolean}}]
+      responses:
+        "200":
+          description: The rollback has started.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: abortRollback
+      summary: End a rollback that cannot finish. Each block then has its old or its restored contents.
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Rollback"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/pools/{pool}/volumes/{volume}/flatten:
     parameters: [{$ref: "#/components/parameters/pool"}, {$ref: "#/components/parameters/volume"}]
     put:
@@ -687,6 +711,7 @@ components:
         max_iops: {$ref: "#/components/schemas/MaxIops"}
         max_bandwidth: {$ref: "#/components/schemas/MaxBandwidth"}
         labels: {$ref: "#/components/schemas/Labels"}
+        rollback: {$ref: "#/components/schemas/Rollback"}
         source: {type: string, description: "Only for a clone, as is the next field: POOL/VOLUME@SNAPSHOT."}
         source_state: {type: string, enum: [linked, flattening, flattened], description: "Until it is flattened, the clone needs the source and its shards."}
         exclusive: {type: boolean, description: "Only if true, as are the next two fields."}
@@ -700,6 +725,13 @@ components:
             deletion_time: {type: string, format: date-time}
             remaining_s: {type: integer, description: "Decreases in steps of up to 600, and only while the pool has a manager."}
         is_blocked: {type: boolean, description: "Only in a pool's status, and only if true: the volume has blocks in a shard that serves no writes, and perhaps no reads."}
+    Rollback:
+      type: object
+      description: The latest rollback of a volume. No client can use the volume until it is finished or aborted.
+      required: [snapshot, state]
+      properties:
+        snapshot: {type: string}
+        state: {type: string, enum: [copying, finishing, aborting, finished, aborted]}
     Snapshot:
       type: object
       required: [name, pool, volume, snapshot, export, size_bytes, time, state, is_expendable, is_held]

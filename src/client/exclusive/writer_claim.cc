@@ -22,6 +22,7 @@ constexpr Duration kYieldRetryDelay = 1s;
 
 void WriterClaim::merge_record(const proto::WriterRecord& reported) {
   replication::merge_writer_record(record_, reported);
+  rollback_gate_.record_rollback(record_.rollback());
   has_written_ &= record_.has_holder();
 }
 

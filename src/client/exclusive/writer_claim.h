@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "client/volume/pool_session.h"
+#include "client/volume/rollback_gate.h"
 #include "consensus/leader_client.h"
 #include "pool/writers.pb.h"
 #include "replication/writer_record.h"
@@ -18,6 +19,8 @@ class WriterClaim {
   WriterClaim(PoolSession& pool, VolumeId volume_id) : pool_(pool), volume_id_(volume_id) {}
 
   [[nodiscard]] const proto::WriterRecord& get_record() const { return record_; }
+  // Follows the record.
+  RollbackGate& get_rollback_gate() { return rollback_gate_; }
   void merge_record(const proto::WriterRecord& reported);
   [[nodiscard]] bool may_write() const {
     return replication::admits_writer(record_, gateway_name_) && !(may_have_yielded_ && record_.has_holder());
@@ -42,6 +45,7 @@ class WriterClaim {
   Runtime& runtime_ = pool_.get_runtime();
   std::string gateway_name_ = pool_.get_endpoint().get_local_name();
   proto::WriterRecord record_;
+  RollbackGate rollback_gate_;
   bool may_have_yielded_ = false;  // A YIELD may still be committed, until a later CLAIM.
   bool has_written_ = false;       // As the holder, since the last writer finished.
   size_t writer_count_ = 0;

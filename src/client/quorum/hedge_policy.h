@@ -10,6 +10,8 @@ namespace fedpool::client {
 
 // How one tenant request is served.
 struct RequestOptions {
+  static constexpr uint64_t kAnyRollback = UINT64_MAX;
+
   TimePoint deadline;  // See ShardRoute::has_timed_out().
   bool is_above_budget = false;
   // The pool is above its promised rate, within its burst or not, so its own requests may delay this one.
@@ -18,6 +20,9 @@ struct RequestOptions {
   double io_units = 1;
   Version first_skipped = kMaxVersion;     // A read asks for what the writes from this version on have replaced.
   traffic::RequestTrace* trace = nullptr;  // Null except for the reads and writes of tenants.
+  // 0 for a tenant, which is refused during a rollback. Otherwise the rollback that writes, or kAnyRollback for a read
+  // whose result no tenant gets as live contents.
+  uint64_t rollback_id = 0;
 };
 
 // A duplicate for a silent link adds no work to a slow device, so it has its own credit.

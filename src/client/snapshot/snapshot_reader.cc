@@ -40,7 +40,8 @@ SnapshotReader::SnapshotReader(ShardSession& session, KnownControlPtr& cache, ui
         const RequestOptions options{.deadline = deadline_,
                                      .is_above_budget = is_above_budget,
                                      .is_above_rate = is_above_rate,
-                                     .first_skipped = first_skipped};
+                                     .first_skipped = first_skipped,
+                                     .rollback_id = RequestOptions::kAnyRollback};
         return is_owner_ ? session_.read_blocks(blocks, mode, options)
                          : read_unowned(session_.get_locator(), session_.get_volume_id(), blocks, mode, options);
       }) {}

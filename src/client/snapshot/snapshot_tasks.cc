@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "client/clone/flatten.h"
 #include "client/history/cut_changes.h"
+#include "client/snapshot/rollback_task.h"
 #include "replication/volume_layout.h"
 #include "runtime/parallel.h"
 #include "runtime/timeout.h"
@@ -122,7 +123,8 @@ Task<Status> clean_part(Runtime& runtime, const TaskPart& part) {
 Task<Status> fence_part(const TaskPart& part) {
   const Result<ShardSession*> session = co_await part.volume.open_session(part.shard_index);
   if (!session.ok()) co_return session.status();
-  const RequestOptions options{part.volume.get_request_deadline()};
+  const RequestOptions options{.deadline = part.volume.get_request_deadline(),
+                               .rollback_id = RequestOptions::kAnyRollback};
   co_return (co_await (*session)->read_blocks({0, 1}, QuorumRead::Mode::kAnyVersions, options)).status();
 }
 
@@ -152,6 +154,10 @@ Task<Status> run_snapshot_task(const proto::SnapshotTask& task, std::vector<std:
     }
   }
   if (task.kind() == proto::SnapshotTask::FLATTEN) co_return co_await flatten_volume(*volumes.front());
+  if (task.kind() == proto::SnapshotTask::ROLLBACK) {
+    volumes.front()->get_claim().merge_record(replication::make_writer_record(task.revision(), task.volumes(0)));
+    co_return co_await roll_back_volume(volumes.front(), task.volumes(0));
+  }
   if (task.kind() == proto::SnapshotTask::FENCE) {
     co_return co_await run_until_failure(runtime, parts.size(), kMaxConcurrentProbes,
                                          [&](size_t index) { return fence_part(parts[index]); });

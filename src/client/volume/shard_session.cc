@@ -61,14 +61,34 @@ void append_contents(BlockContents& whole, BlockRange blocks, const BlockContent
 
 Task<Result<BlockContents>> ShardSession::read_blocks(BlockRange blocks, QuorumRead::Mode mode,
                                                       RequestOptions options) {
+  bool has_fenced_again = false;
   while (true) {
     const Result<EpochController::Admission> admission =
         epochs_.can_start_request() ? epochs_.start_request()
                                     : co_await measure_failover(options, epochs_.admit_request(options.deadline));
     if (!admission.ok()) co_return admission.status();
+    const Status status = check_rollback(*admission->ownership, options, has_fenced_again);
+    if (absl::IsCancelled(status)) continue;
+    FEDPOOL_CO_RETURN_IF_ERROR(status);
     Result<BlockContents> contents = co_await read_in_epoch(*admission->ownership, blocks, mode, options);
+    if (contents.ok()) record_success(options);
     if (!should_repeat_read(contents.status())) co_return contents;
   }
+}
+
+Status ShardSession::check_rollback(Ownership& ownership, const RequestOptions& options, bool& has_fenced_again) {
+  if (epochs_.get_claim() == nullptr) return absl::OkStatus();
+  Status status = epochs_.get_claim()->get_rollback_gate().check_request(options.rollback_id);
+  if (!absl::IsFailedPrecondition(status) || options.rollback_id != 0 || std::exchange(has_fenced_again, true))
+    return status;
+  // Only a fence can show that the rollback has ended, also without a manager.
+  ownership.end_epoch();
+  return make_epoch_ended_error();
+}
+
+void ShardSession::record_success(const RequestOptions& options) {
+  if (epochs_.get_claim() != nullptr && options.rollback_id == 0)
+    epochs_.get_claim()->get_rollback_gate().record_success();
 }
 
 Task<Result<BlockContents>> ShardSession::read_in_epoch(Ownership& ownership, BlockRange blocks, QuorumRead::Mode mode,
@@ -167,7 +187,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const GatewayContext& gateway = locator_.get_pool().gateway;
   const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
-  const bool is_tenant_write = !write.is_flattening;
+  const bool is_tenant_write = !write.is_flattening && options.rollback_id == 0;
   const bool reads_blocks = write.is_partial() || write.is_flattening;
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
@@ -178,6 +198,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   std::optional<QuorumWrite> attempt;
   bool may_be_stored = false;
   bool was_proof_late = false;
+  bool has_fenced_again = false;
   Duration confirmation_timeout = kConfirmationTimeout;
   while (true) {
     if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte, merge_offer).is_granted()) {
@@ -251,6 +272,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     }
     // A minority with an older record would store the write, and the next settlement would complete it.
     if (is_tenant_write && lacks_claim()) continue;
+    const Status rollback_status = check_rollback(*admission->ownership, options, has_fenced_again);
+    if (absl::IsCancelled(rollback_status)) continue;
+    FEDPOOL_CO_RETURN_IF_ERROR(rollback_status);
     if (may_be_stored && !can_send_again(sent, *admission->ownership)) {
       FEDPOOL_COVER("client.write_conflict");
       co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
@@ -290,6 +314,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (status.ok()) {
       progress_.success_time = gateway.runtime.get_time();
       lock->mark_durable(progress_.success_time, sent.version);
+      record_success(options);
       if (is_exclusive) epochs_.get_claim()->record_exclusive_write();
       throttle_.record_success(progress_.success_time - send_time);
       if (queued_write) history->preserve_write(std::move(queued_write), attempt->resolve_prior_extents());
@@ -432,6 +457,8 @@ Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions 
   if (!is_write_quorum_reachable() || std::ranges::any_of(write_locks_, is_overlapping)) co_return false;
   const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
   if (!admission.ok()) co_return admission.status();
+  if (epochs_.get_claim() != nullptr && !epochs_.get_claim()->get_rollback_gate().check_request(0).ok())
+    co_return false;
   co_return co_await probe_unwritten_blocks(*admission->ownership, blocks, options);
 }
 

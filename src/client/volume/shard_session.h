@@ -115,6 +115,9 @@ class ShardSession {
   [[nodiscard]] ScopedIncrement count_sent_write();
   Task<Status> wait_for_throttle(TimePoint deadline);
   [[nodiscard]] bool lacks_claim() const;
+  // As RollbackGate::check_request(), but fails with kCancelled the first time that the record may be outdated.
+  Status check_rollback(Ownership& ownership, const RequestOptions& options, bool& has_fenced_again);
+  void record_success(const RequestOptions& options);
   [[nodiscard]] bool lacks_snapshot_space() const;
   // Returns, in FIFO order, once the allowances have grown or a snapshot is gone. Fails with kResourceExhausted.
   Task<Status> wait_for_snapshot_space(TimePoint deadline);

@@ -57,12 +57,17 @@ bool StripedVolume::verify_map(const proto::PoolLayout& layout, uint64_t rebuild
 void StripedVolume::add_connection() {
   pool_->get_reporter().add_connection(volume_id_);
   sessions_.record_new_connection();
-  if (connection_count_++ == 0 && attachment_listener_) attachment_listener_(true);
+  if (connection_count_++ == 0) set_attached(true);
 }
 
 void StripedVolume::remove_connection() {
   pool_->get_reporter().remove_connection(volume_id_);
-  if (--connection_count_ == 0 && attachment_listener_) attachment_listener_(false);
+  if (--connection_count_ == 0) set_attached(false);
+}
+
+void StripedVolume::set_attached(bool is_attached) {
+  get_claim().get_rollback_gate().set_attached(is_attached);
+  if (attachment_listener_) attachment_listener_(is_attached);
 }
 
 StripedVolume::PieceLayout StripedVolume::make_piece_layout(uint64_t offset, uint64_t length, bool is_write) const {

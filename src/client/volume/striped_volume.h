@@ -102,6 +102,7 @@ class StripedVolume final : public Volume, public MapHolder {
   void set_attachment_listener(std::function<void(bool)> listener) { attachment_listener_ = std::move(listener); }
 
  private:
+  void set_attached(bool is_attached);
   // `writer` is null for a read.
   VolumeRequest start_request(const RequestOrigin* writer, uint64_t payload_bytes);
   // Returns the task `operation(index)` for a single piece, or else one that runs `count` of them. If `operation` is a

@@ -30,8 +30,15 @@ Manager::Manager(const ServerContext& server, consensus::Group& group, const Rep
   for (const proto::ShardRecord& shard : state.get_shards()) index_shard(shard);
   update_settings();
   update_roster();
-  if (server.task_runner != nullptr)
+  if (server.task_runner != nullptr) {
     snapshots_.emplace(context_, *server.task_runner, std::bind_front(&Manager::commit_change, this));
+    rollbacks_.emplace(
+        context_, *server.task_runner,
+        RollbackManager::Callbacks{
+            std::bind_front(&Manager::commit_change, this),
+            [this](std::string name) { return wait_until_detached(std::move(name), /*is_deletion=*/false); },
+            [this](VolumeId volume_id) { snapshots_->maybe_start_cleanup(volume_id); }});
+  }
   tasks_.spawn(run_reconciler());
   tasks_.spawn(poll_members());
   tasks_.spawn(record_latency_state());

@@ -19,6 +19,7 @@
 #include "pool/manager/traffic_monitor.h"
 #include "pool/manager/usage_recorder.h"
 #include "pool/recovery.pb.h"
+#include "pool/snapshots/rollback_manager.h"
 #include "pool/snapshots/snapshot_manager.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/writers.pb.h"
@@ -70,6 +71,10 @@ class Manager {
   ResponseTask<proto::ReduceGrantsRequest> handle_request(proto::ReduceGrantsRequest request);
   ResponseTask<proto::ChangeWriterRequest> handle_request(proto::ChangeWriterRequest request);
   ResponseTask<proto::ReleaseVolumeRequest> handle_request(proto::ReleaseVolumeRequest request);
+  ResponseTask<proto::RollBackVolumeRequest> handle_request(proto::RollBackVolumeRequest request) {
+    if (!rollbacks_) co_return absl::UnimplementedError("this server runs no tasks of snapshots");
+    co_return co_await rollbacks_->handle_request(std::move(request));
+  }
   template <SnapshotRequest Request>
   ResponseTask<Request> handle_request(Request request) {
     if (!snapshots_) co_return absl::UnimplementedError("snapshots are not implemented in this version of fedpool");
@@ -145,7 +150,7 @@ class Manager {
   [[nodiscard]] DeviceIops get_device_iops() const;
   // Fails with kFailedPrecondition if the volume, or without a name any volume, stays attached, and with kOutOfRange
   // while an attachment may be unknown.
-  Task<Status> wait_until_detached(std::optional<std::string> volume_name);
+  Task<Status> wait_until_detached(std::optional<std::string> volume_name, bool is_deletion = true);
   proto::PoolCommand make_slo_command();
   Task<Status> commit_change(PoolLog::CommandFactory make_command);
   // As commit_change(), followed by confirm_catalog().
@@ -175,6 +180,7 @@ class Manager {
   AuctionRunner auctions_{context_};
   Lifecycle lifecycle_{context_};
   std::optional<SnapshotManager> snapshots_;
+  std::optional<RollbackManager> rollbacks_;
   TaskScope tasks_;
 };
 

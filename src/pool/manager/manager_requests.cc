@@ -114,7 +114,7 @@ ResponseTask<proto::AwaitCreationRequest> Manager::handle_request(proto::AwaitCr
   co_return response;
 }
 
-Task<Status> Manager::wait_until_detached(std::optional<std::string> volume_name) {
+Task<Status> Manager::wait_until_detached(std::optional<std::string> volume_name, bool is_deletion) {
   const ReplicatedState& state = context_.state;
   const proto::VolumeLayout* volume = volume_name ? state.find_volume(*volume_name) : nullptr;
   if (state.get_phase() != proto::PoolHeader::ACTIVE || (volume_name && volume == nullptr)) co_return absl::OkStatus();
@@ -129,17 +129,18 @@ Task<Status> Manager::wait_until_detached(std::optional<std::string> volume_name
       if (has_silent_majority_ || !gateways_.has_unknown_attachments()) co_return absl::OkStatus();
       co_return absl::OutOfRangeError(fmt::format(
           "a client may have attached while a majority of a shard of pool {} was silent; repeat the command "
-          "{} s after its return, or delete with --force",
-          state.get_header().name(), GatewayTable::kAttachmentLifetime / 1s));
+          "{} s after its return{}",
+          state.get_header().name(), GatewayTable::kAttachmentLifetime / 1s,
+          is_deletion ? ", or delete with --force" : ""));
     }
     if (attachments.empty() || context_.get_time() < deadline) continue;
     std::vector<std::string> names;
     std::ranges::transform(attachments, std::back_inserter(names), &proto::Attachment::gateway_name);
     const std::string& pool_name = state.get_header().name();
     co_return absl::FailedPreconditionError(fmt::format(
-        "{} is attached on {}; disconnect its clients, or delete it with --force",
+        "{} is attached on {}; disconnect its clients{}",
         volume_name ? fmt::format("volume {}/{}", pool_name, *volume_name) : "a volume of pool " + pool_name,
-        format_name_list(names, kMaxListedNameCount)));
+        format_name_list(names, kMaxListedNameCount), is_deletion ? ", or delete it with --force" : ""));
   }
 }
 

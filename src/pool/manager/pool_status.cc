@@ -388,6 +388,7 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
     volume_status.set_max_iops(volume.max_iops());
     volume_status.set_max_bandwidth(volume.max_bandwidth());
     if (volume.has_exclusive()) *volume_status.mutable_exclusive() = volume.exclusive();
+    if (volume.has_rollback()) *volume_status.mutable_rollback() = volume.rollback();
     if (volume.has_source()) *volume_status.mutable_source() = volume.source();
     if (is_source_lost(state, volume)) orphan_names.push_back(volume.name());
     if (volume.has_retention()) *volume_status.mutable_retention() = volume.retention();

@@ -81,6 +81,12 @@ struct ShardProgress {
   TimePoint move_time = TimePoint::min();       // When it last saw a move in progress.
   std::optional<TimePoint> repair_time;         // When it decided on the repair for which no grant is held yet.
   std::optional<MoveSample> first_move_sample;  // Of the move in progress.
+  uint64_t rollback_bytes = 0;                  // What the rollbacks in progress will add to the slots.
+  uint64_t rollback_base_bytes = 0;             // The size of the slots before the first of those.
+
+  [[nodiscard]] uint64_t get_min_snapshot_bytes() const {
+    return rollback_bytes > 0 ? rollback_base_bytes + rollback_bytes : 0;
+  }
 };
 
 // A member's request to move one of its replicas.

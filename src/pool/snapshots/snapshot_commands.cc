@@ -8,6 +8,7 @@
 #include "base/quantity.h"
 #include "base/units.h"
 #include "pool/snapshots/clone_commands.h"
+#include "pool/snapshots/rollback_commands.h"
 #include "pool/state/retention.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/control_block.h"
@@ -57,6 +58,7 @@ Status make_hold_error(const ReplicatedState& state, const proto::VolumeLayout& 
 }
 
 Status add_snapshot(const ReplicatedState& state, VolumeSnapshot snapshot, proto::VolumeLayout& volume) {
+  FEDPOOL_RETURN_IF_ERROR(check_no_rollback(state.get_header().name(), volume));
   remove_pending_snapshot(state, volume);
   const std::string volume_name = format_volume_name(state, volume.name());
   if (std::ranges::count(volume.snapshots(), snapshot.name(), &VolumeSnapshot::name) > 0)
@@ -189,8 +191,7 @@ Result<proto::PoolCommand> make_delete_command(const ReplicatedState& state,
     return absl::FailedPreconditionError(fmt::format(
         "snapshot {}@{} is being created; repeat the command once that has ended", volume_name, snapshot->name()));
   }
-  if (snapshot->is_held()) return make_hold_error(state, volume, *snapshot);
-  FEDPOOL_RETURN_IF_ERROR(check_no_clone(state, volume, snapshot->snapshot_id()));
+  FEDPOOL_RETURN_IF_ERROR(check_deletable(state, volume, *snapshot));
   add_event(command, "snapshot_deleted", fmt::format("deleted snapshot {}@{}", volume.name(), snapshot->name()));
   snapshots.erase(snapshot);
   volume.set_removal_revision(get_next_revision(state));
@@ -261,6 +262,13 @@ proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId v
   if (stored != nullptr && stored->cleaned_revision() < task_revision)
     (*command.add_volumes() = *stored).set_cleaned_revision(task_revision);
   return command;
+}
+
+Status check_deletable(const ReplicatedState& state, const proto::VolumeLayout& volume,
+                       const VolumeSnapshot& snapshot) {
+  if (snapshot.is_held()) return make_hold_error(state, volume, snapshot);
+  if (is_rollback_target(volume, snapshot.snapshot_id())) return check_no_rollback(state.get_header().name(), volume);
+  return check_no_clone(state, volume, snapshot.snapshot_id());
 }
 
 Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume) {

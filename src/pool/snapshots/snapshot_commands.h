@@ -43,6 +43,9 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::se
 // Records the success of a CLEANUP task with `task_revision`.
 proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId volume_id, uint64_t task_revision);
 
+// Fails with kFailedPrecondition if the snapshot is held, or a clone or a rollback needs it.
+Status check_deletable(const ReplicatedState& state, const proto::VolumeLayout& volume,
+                       const proto::VolumeSnapshot& snapshot);
 // Fails with kFailedPrecondition if a snapshot of the volume is held.
 Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume);
 bool has_pending_snapshot(const proto::VolumeLayout& volume);

@@ -37,6 +37,8 @@ class SnapshotManager {
   ResponseTask<proto::FinishTaskRequest> handle_request(proto::FinishTaskRequest request);
   // Call before the shards of `recovery` continue without their lost members.
   Task<Status> expire_damaged_snapshots(proto::PoolRecovery recovery);
+  // Call after the removal of a snapshot of the volume.
+  void maybe_start_cleanup(VolumeId volume_id);
 
  private:
   [[nodiscard]] bool is_any_locked(const VolumeIds& volume_ids) const;
@@ -49,7 +51,6 @@ class SnapshotManager {
   Task<Status> wait_for_allowances(const proto::SnapshotTask& task);
   Task<> expire_snapshots();
   Task<> resume_cleanups();
-  void maybe_start_cleanup(VolumeId volume_id);
   [[nodiscard]] bool is_cleanup_due(VolumeId volume_id) const;
   Task<> clean_volume(VolumeId volume_id);
   Task<Status> run_cleanup_task(VolumeId volume_id);

@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "pool/snapshots/clone_commands.h"
+#include "pool/snapshots/rollback_commands.h"
 #include "pool/state/volume_allocation.h"
 
 namespace fedpool::pool {
@@ -39,7 +40,8 @@ bool are_slots_counted(const Observations& observations, const proto::ShardRecor
 uint64_t choose_allowance(const ReplicatedState& state, const Observations& observations,
                           const proto::ShardRecord& shard) {
   const uint64_t headroom_bytes = compute_headroom_bytes(state, shard.shard_index());
-  const uint64_t slot_bytes = observations.estimate_slot_bytes(shard);
+  const uint64_t reserved_bytes = observations.shards[shard.shard_index()].get_min_snapshot_bytes();
+  const uint64_t slot_bytes = std::max(observations.estimate_slot_bytes(shard), reserved_bytes);
   const bool is_too_small = shard.snapshot_bytes() < slot_bytes + headroom_bytes / 2;
   const bool is_too_large =
       shard.snapshot_bytes() > slot_bytes + 2 * headroom_bytes && are_slots_counted(observations, shard);
@@ -85,6 +87,7 @@ std::optional<SnapshotRef> find_expendable_snapshot(const ReplicatedState& state
   for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
     const auto first = std::ranges::find(volume.snapshots(), VolumeSnapshot::READY, &VolumeSnapshot::state);
     if (first == volume.snapshots().end() || !first->is_expendable() || first->is_held()) continue;
+    if (is_rollback_target(volume, first->snapshot_id())) continue;
     if (oldest && oldest->snapshot_id <= first->snapshot_id()) continue;
     if (!clone_sources) clone_sources = list_clone_sources(state);
     if (clone_sources->contains({VolumeId{volume.volume_id()}, first->snapshot_id()})) continue;
@@ -97,7 +100,11 @@ std::optional<SnapshotRef> find_expendable_snapshot(const ReplicatedState& state
 std::optional<SnapshotRef> choose_expiring_snapshot(const ReplicatedState& state, const Observations& observations) {
   if (is_snapshot_limit_reached(state, observations)) return find_expendable_snapshot(state);
   for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (!is_allowance_blocked(observations, shard)) continue;
+    // No snapshot expires for the reservation of a rollback.
+    if (!is_allowance_blocked(observations, shard) ||
+        (observations.shards[shard.shard_index()].rollback_bytes > 0 && has_snapshot_space(observations, shard))) {
+      continue;
+    }
     if (const auto snapshot = find_expendable_snapshot(state, shard.shard_index())) return snapshot;
   }
   return std::nullopt;

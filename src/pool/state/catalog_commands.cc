@@ -9,6 +9,7 @@
 #include "base/names.h"
 #include "base/quantity.h"
 #include "pool/snapshots/clone_commands.h"
+#include "pool/snapshots/rollback_commands.h"
 #include "pool/snapshots/snapshot_commands.h"
 #include "pool/state/labels.h"
 #include "pool/state/retention.h"
@@ -368,6 +369,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   }
   proto::PoolCommand command;
   if (*size_bytes == volume->size_bytes()) return command;
+  FEDPOOL_RETURN_IF_ERROR(check_no_rollback(state.get_header().name(), *volume));
   add_event(command, "volume_resized",
             fmt::format("resized volume {} to {}", request.name(), format_size(*size_bytes)));
   FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, device_iops, *volume, *size_bytes, command));

@@ -41,8 +41,8 @@ class CheckedVolume {
   Task<Status> run_request(BlockConnection& connection, const ConnectionRecord& record, TenantRequest request);
   // Assigns the index. The caller keeps the result up to date.
   ConnectionRecord& add_connection(ConnectionRecord record);
-  // Adds a read that the caller has made itself.
-  void add_read(HistoryOperation read) { history_.push_back(std::move(read)); }
+  // Adds an operation that the caller has made itself.
+  void add_operation(HistoryOperation operation) { history_.push_back(std::move(operation)); }
   // Starts the history of this clone with the last operation of `source`, which must be a read of all its blocks.
   void inherit_last_read(const CheckedVolume& source);
   void check_history();

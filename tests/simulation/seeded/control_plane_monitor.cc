@@ -147,7 +147,9 @@ bool ControlPlaneMonitor::has_distinct_racks(const MemberField& members) const {
 void ControlPlaneMonitor::record_layout(proto::PoolLayout layout) {
   for (const proto::ShardConfig& config : layout.shards()) record_config(config);
   proto::PoolLayout& newest = layouts_[PoolId{layout.pool_id()}];
-  if (layout.revision() > newest.revision()) newest = std::move(layout);
+  if (layout.revision() <= newest.revision()) return;
+  newest = std::move(layout);
+  layout_committed_.notify_all();
 }
 
 const std::string& ControlPlaneMonitor::get_rack_at_release(const SimulatedServer& server, GrantId grant_id) const {

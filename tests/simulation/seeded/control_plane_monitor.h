@@ -45,6 +45,8 @@ class ControlPlaneMonitor {
   [[nodiscard]] const std::string& get_rack_at_release(const SimulatedServer& server, GrantId grant_id) const;
   // Notified when a new config is committed.
   Condition& get_config_condition() { return config_committed_; }
+  // Notified when get_layouts() changes.
+  Condition& get_layout_condition() { return layout_committed_; }
 
  private:
   struct ServerView {
@@ -72,6 +74,7 @@ class ControlPlaneMonitor {
   // The number of the first config without each grant that is not released yet.
   std::map<GrantId, uint64_t> left_numbers_;
   Condition config_committed_;
+  Condition layout_committed_{cluster_.get_simulation()};
 };
 
 // During a move, the count that applies after it.

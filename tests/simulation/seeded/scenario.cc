@@ -160,6 +160,8 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
     case Focus::kSnapshots:
       plan_second_volume(scenario, random);
       scenario.has_snapshots = true;
+      scenario.has_rollbacks = random.draw_bool(0.5);
+      if (scenario.has_rollbacks) scenario.pools[0].capacity_bytes += kSecondVolumeBytes;
       return;
     case Focus::kClones:
       plan_second_volume(scenario, random);
@@ -409,6 +411,7 @@ std::string describe_scenario(const Scenario& scenario) {
   if (!scenario.cluster.write_cost) text += " true_write_cost";
   if (scenario.cluster.declared_link_bytes_per_second > 0) text += " link_rate";
   if (scenario.has_snapshots) text += " snapshots";
+  if (scenario.has_rollbacks) text += " rollbacks";
   if (scenario.clone_count > 0) text += fmt::format(" clone_count={}", scenario.clone_count);
   if (scenario.has_exclusive_volume) text += " exclusive";
   if (scenario.has_front_ends) text += " front_ends";

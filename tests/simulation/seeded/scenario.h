@@ -110,6 +110,7 @@ struct Scenario {
   // With any of these, the first pool has a second volume.
   size_t clone_count = 0;
   bool has_snapshots = false;
+  bool has_rollbacks = false;  // Of a further volume in that pool.
   bool has_exclusive_volume = false;
   // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
   bool has_sold_out_undo_space = false;

@@ -14,6 +14,7 @@
 #include "simulation/seeded/outage.h"
 #include "simulation/seeded/random_choices.h"
 #include "simulation/seeded/removals.h"
+#include "simulation/seeded/rollback_workload.h"
 #include "simulation/seeded/snapshot_workload.h"
 
 namespace fedpool::simulation {
@@ -35,6 +36,7 @@ class SeedRun {
         for (Workload& workload : workloads_) workload.start_tenants(gateway);
         if (snapshots_) snapshots_->start_readers(gateway);
         if (clones_) clones_->attach_clones(gateway);
+        if (rollbacks_) rollbacks_->start_tenants(gateway);
         if (exclusive_) exclusive_->start_client(gateway);
       });
     }
@@ -50,6 +52,10 @@ class SeedRun {
   SeedResult run_phases() {
     run_fault_phase();
     wait_for_final_state();
+    if (rollbacks_) {
+      rollbacks_->check_final_contents();
+      wait_for_final_state();
+    }
     if (!context_.scenario.outage_steps.empty()) {
       run_outage(context_, workloads_);
       check_histories();
@@ -110,12 +116,19 @@ class SeedRun {
         std::ranges::find(context_.pools, context_.scenario.pools.front().name, [](const auto& entry) {
           return entry.second.name;
         })->first;
-    const Status status =
-        cluster_
-            .run_task(cluster_.get_admin().create_volume(context_.pools.at(pool_id).name, kName, kSecondVolumeBytes))
-            .status();
-    FEDPOOL_CHECK(status.ok(), "liveness: failed creation of a volume in a healthy pool: {}", status.ToString());
-    cluster_.advance_time(100ms);
+    const auto create_volume = [&](const std::string& name) {
+      const Status status =
+          cluster_
+              .run_task(cluster_.get_admin().create_volume(context_.pools.at(pool_id).name, name, kSecondVolumeBytes))
+              .status();
+      FEDPOOL_CHECK(status.ok(), "liveness: failed creation of a volume in a healthy pool: {}", status.ToString());
+      cluster_.advance_time(100ms);
+    };
+    create_volume(kName);
+    if (context_.scenario.has_rollbacks) {
+      create_volume(RollbackWorkload::kVolumeName);
+      rollbacks_.emplace(context_, pool_id);
+    }
     workloads_.emplace_back(context_, pool_id, kName);
     if (context_.scenario.clone_count > 0) context_.clones = &clones_.emplace(context_, workloads_);
     if (context_.scenario.has_snapshots) context_.snapshots = &snapshots_.emplace(context_, workloads_, pool_id);
@@ -138,6 +151,7 @@ class SeedRun {
   void stop_tenants() {
     clients_.cancel_all();
     if (exclusive_) exclusive_->stop_operator();
+    if (rollbacks_) rollbacks_->stop_operator();
     for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.get_tasks().cancel_all();
   }
 
@@ -242,6 +256,7 @@ class SeedRun {
   std::list<Workload> workloads_;
   std::optional<CloneWorkload> clones_;
   std::optional<SnapshotWorkload> snapshots_;
+  std::optional<RollbackWorkload> rollbacks_;
   std::optional<ExclusiveWorkload> exclusive_;
   TaskScope clients_;
   TaskScope tasks_;

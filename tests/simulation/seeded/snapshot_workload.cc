@@ -254,11 +254,11 @@ void SnapshotWorkload::record_images() {
                   snapshot_id);
     for (const auto& [block, values] : image.blocks) {
       volumes.at(block.first)
-          ->add_read({.first_sector = block.second * kSectorsPerBlock,
-                      .values = {values.begin(), values.end()},
-                      .start_time = start_time.time_since_epoch().count(),
-                      .end_time = image.end_time.time_since_epoch().count(),
-                      .client = fmt::format("snapshot_id={}", snapshot_id)});
+          ->add_operation({.first_sector = block.second * kSectorsPerBlock,
+                           .values = {values.begin(), values.end()},
+                           .start_time = start_time.time_since_epoch().count(),
+                           .end_time = image.end_time.time_since_epoch().count(),
+                           .client = fmt::format("snapshot_id={}", snapshot_id)});
     }
   }
 }

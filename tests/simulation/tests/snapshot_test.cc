@@ -42,6 +42,9 @@ std::vector<VolumeSnapshot> list_unexpired_snapshots(const proto::VolumeLayout& 
 
 class FakeRunner final : public pool::TaskRunner {
  public:
+  Task<Result<pool::ShardBytes>> measure_rollback(const proto::SnapshotTask& /*task*/) override {
+    co_return absl::UnimplementedError("the fake shards have no contents");
+  }
   FakeRunner(Runtime& runtime, FakeShards& shards, std::string name)
       : runtime_(runtime), shards_(shards), name_(std::move(name)) {}
 

@@ -1,0 +1,41 @@
+#include "client/volume/rollback_gate.h"
+
+#include <fmt/core.h>
+
+#include "base/test_hooks.h"
+#include "client/quorum/hedge_policy.h"
+#include "replication/volume_layout.h"
+
+namespace fedpool::client {
+
+void RollbackGate::record_rollback(const proto::VolumeRollback& rollback) {
+  // The manager knows of no client whose gateway was silent, or that attached at the last moment.
+  has_outdated_client_ |= has_served_ && rollback.rollback_id() > rollback_id_;
+  rollback_id_ = rollback.rollback_id();
+  is_in_progress_ = replication::is_in_progress(rollback);
+  is_copying_ = rollback.state() == proto::VolumeRollback::COPYING;
+}
+
+void RollbackGate::set_attached(bool is_attached) {
+  is_attached_ = is_attached;
+  has_served_ = has_outdated_client_ = false;
+}
+
+Status RollbackGate::check_request(uint64_t rollback_id) const {
+  if (rollback_id == RequestOptions::kAnyRollback) return absl::OkStatus();
+  if (rollback_id != 0) {
+    if ((rollback_id == rollback_id_ && is_copying_) || FEDPOOL_PLANTED_BUG("rollback.runner_without_check"))
+      return absl::OkStatus();
+    FEDPOOL_COVER("rollback.late_write_refused");
+    return absl::FailedPreconditionError(fmt::format("rollback_id={} has ended", rollback_id));
+  }
+  if (has_outdated_client_) {
+    return absl::PermissionDeniedError(
+        "the volume was rolled back while it was attached; stop all its clients on this host");
+  }
+  if (!is_in_progress_ || FEDPOOL_PLANTED_BUG("rollback.admit_tenants")) return absl::OkStatus();
+  FEDPOOL_COVER("rollback.tenant_refused");
+  return absl::FailedPreconditionError("the volume is being rolled back");
+}
+
+}  // namespace fedpool::client

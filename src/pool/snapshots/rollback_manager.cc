@@ -1,0 +1,256 @@
+#include "pool/snapshots/rollback_manager.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/backoff.h"
+#include "base/log.h"
+#include "base/quantity.h"
+#include "base/test_hooks.h"
+#include "pool/manager/change_confirmation.h"
+#include "pool/snapshots/rollback_commands.h"
+#include "pool/snapshots/snapshot_commands.h"
+#include "pool/snapshots/snapshot_space.h"
+#include "pool/state/catalog_commands.h"
+#include "replication/volume_layout.h"
+
+namespace fedpool::pool {
+namespace {
+
+using proto::VolumeRollback;
+using Request = proto::RollBackVolumeRequest;
+
+constexpr Duration kPollDuration = 5s;
+// Long enough for the start of a move.
+constexpr Duration kAllowanceTimeout = 8s;
+// For a new manager to learn the attachments.
+constexpr Duration kAttachmentTimeout = 40s;
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kMinRetryDelay = 1s;
+constexpr Duration kMaxRetryDelay = 30s;
+
+bool has_granted(const Observations& observations, const proto::ShardRecord& shard) {
+  return std::ranges::all_of(list_final_replicas(shard), [&](const proto::GrantRecord* replica) {
+    const proto::GrantReport* report = observations.find_report(*replica);
+    return report == nullptr ||
+           report->grant().snapshot_bytes() >= observations.shards[shard.shard_index()].get_min_snapshot_bytes();
+  });
+}
+
+}  // namespace
+
+RollbackManager::RollbackManager(ManagerContext& context, TaskRunner& runner, Callbacks callbacks)
+    : context_(context), runner_(runner), callbacks_(std::move(callbacks)) {
+  tasks_.spawn(resume_jobs());
+}
+
+Task<> RollbackManager::resume_jobs() {
+  co_await sleep_for(runtime_, 0s);  // The constructor runs inside the group's callback.
+  while (context_.needs_recovery()) co_await context_.changed.wait();
+  for (const proto::VolumeLayout& volume : context_.state.get_snapshot().volumes()) {
+    const VolumeId volume_id{volume.volume_id()};
+    if (replication::is_in_progress(volume.rollback()) && !jobs_.contains(volume_id))
+      start_job(volume_id, volume.rollback().request_id(), std::nullopt);
+  }
+}
+
+VolumeRollback RollbackManager::get_rollback(VolumeId volume_id) const {
+  const proto::VolumeLayout* volume = context_.state.find_volume(volume_id);
+  const bool is_active = volume != nullptr && context_.state.get_phase() == proto::PoolHeader::ACTIVE;
+  return is_active ? volume->rollback() : VolumeRollback();
+}
+
+proto::SnapshotTask RollbackManager::make_task(proto::SnapshotTask::Kind kind,
+                                               const proto::VolumeLayout& volume) const {
+  proto::SnapshotTask task;
+  task.set_pool_id(context_.state.get_header().pool_id());
+  task.set_pool_name(context_.state.get_header().name());
+  task.set_kind(kind);
+  task.set_revision(context_.state.get_snapshot().revision());
+  *task.add_volumes() = volume;
+  return task;
+}
+
+ResponseTask<Request> RollbackManager::handle_request(Request request) {
+  if (request.request_id() == 0) co_return absl::InvalidArgumentError("the request has no request_id");
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await callbacks_.commit_change([&]() -> Result<proto::PoolCommand> {
+    FEDPOOL_RETURN_IF_ERROR(make_rollback_command(context_.state, request).status());
+    request.set_volume_id(find_requested_volume(context_.state, request)->volume_id());
+    return proto::PoolCommand();
+  }));
+  const VolumeId volume_id{request.volume_id()};
+  const auto is_recorded = [&] { return get_rollback(volume_id).request_id() == request.request_id(); };
+  const auto find_job = [&]() -> const Job* {
+    const auto entry = jobs_.find(volume_id);
+    return entry != jobs_.end() && entry->second.request_id == request.request_id() ? &entry->second : nullptr;
+  };
+  if (is_recorded()) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await change_rollback(request, volume_id));
+  } else if (request.aborts()) {
+    co_return absl::FailedPreconditionError("the rollback has not started");
+  } else if (find_job() == nullptr) {
+    if (jobs_.contains(volume_id) && jobs_.at(volume_id).is_running)
+      co_return absl::FailedPreconditionError(fmt::format("another rollback of volume {} is starting", request.name()));
+    start_job(volume_id, request.request_id(), request);
+  }
+  const TimePoint deadline = context_.get_time() + kPollDuration;
+  while (find_job() != nullptr && find_job()->is_running && co_await job_ended_.wait_until(deadline)) {
+  }
+  const Status status = find_job() != nullptr ? find_job()->status : Status();
+  Request::Response response;
+  if (!is_recorded()) {
+    FEDPOOL_CO_RETURN_IF_ERROR(status);
+    co_return response;
+  }
+  *response.mutable_rollback() = get_rollback(volume_id);
+  response.set_obstacle(get_message(status));
+  const Confirmation confirmation = co_await confirm_catalog(context_);
+  FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
+  response.set_warning(*confirmation);
+  co_return response;
+}
+
+Task<Status> RollbackManager::change_rollback(const Request& request, VolumeId volume_id) {
+  bool has_changed = false;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await callbacks_.commit_change([&]() -> Result<proto::PoolCommand> {
+    const VolumeRollback rollback = get_rollback(volume_id);
+    if (rollback.request_id() != request.request_id()) return proto::PoolCommand();
+    Result<proto::PoolCommand> command =
+        request.aborts() ? make_rollback_abort_command(context_.state, volume_id, rollback.rollback_id())
+                         : make_rollback_command(context_.state, request);
+    has_changed = command.ok() && !command->volumes().empty();
+    return command;
+  }));
+  if (has_changed && get_rollback(volume_id).request_id() == request.request_id())
+    start_job(volume_id, request.request_id(), std::nullopt);
+  co_return absl::OkStatus();
+}
+
+void RollbackManager::start_job(VolumeId volume_id, uint64_t request_id, std::optional<Request> request) {
+  std::erase_if(jobs_, [&](const auto& entry) {
+    return !entry.second.is_running && context_.state.find_volume(entry.first) == nullptr;
+  });
+  Job& job = jobs_[volume_id];
+  job.task.cancel_all();
+  release_space(job);
+  job.request_id = request_id;
+  job.status = absl::OkStatus();
+  job.is_running = true;
+  job.task.spawn(run_job(volume_id, job, std::move(request)));
+}
+
+Task<> RollbackManager::run_job(VolumeId volume_id, Job& job, std::optional<Request> request) {
+  co_await sleep_for(runtime_, 0s);  // The caller may be iterating over the state.
+  if (request) job.status = co_await start_rollback(job, *request);
+  for (int failure_count = 0; replication::is_in_progress(get_rollback(volume_id));) {
+    job.status = co_await run_step(volume_id, job);
+    if (job.status.ok()) continue;
+    log_warning("pool {}: the rollback of volume_id={} waits: {}", context_.state.get_header().name(),
+                to_number(volume_id), get_message(job.status));
+    co_await sleep_for(runtime_, compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count++));
+  }
+  release_space(job);
+  job.is_running = false;
+  job_ended_.notify_all();
+}
+
+Task<Status> RollbackManager::start_rollback(Job& job, const Request& request) {
+  const auto run_checks = [&]() -> Task<Status> {
+    Status status = co_await callbacks_.wait_until_detached(request.name());
+    for (const TimePoint deadline = context_.get_time() + kAttachmentTimeout;
+         absl::IsOutOfRange(status) && context_.get_time() < deadline;) {
+      co_await sleep_for(runtime_, kPollInterval);
+      status = co_await callbacks_.wait_until_detached(request.name());
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(status);
+    // Otherwise the rollback could start, but not end.
+    FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
+    const Result<proto::PoolCommand> command = make_rollback_command(context_.state, request);
+    if (!command.ok() || command->volumes().empty()) co_return command.status();
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await reserve_space(job, command->volumes(0)));
+    co_return co_await callbacks_.wait_until_detached(request.name());
+  };
+  if (const Status status = co_await run_checks(); !status.ok()) {
+    // The caller would take other codes for an unknown outcome.
+    const bool keeps_code = absl::IsResourceExhausted(status) || absl::IsNotFound(status);
+    co_return Status(keeps_code ? status.code() : absl::StatusCode::kFailedPrecondition,
+                     "nothing was rolled back: " + get_message(status));
+  }
+  co_return co_await callbacks_.commit_change([&] { return make_rollback_command(context_.state, request); });
+}
+
+Task<Status> RollbackManager::run_step(VolumeId volume_id, Job& job) {
+  const ReplicatedState& state = context_.state;
+  const proto::VolumeLayout volume = *state.find_volume(volume_id);
+  const bool is_copying = volume.rollback().state() == VolumeRollback::COPYING;
+  const proto::SnapshotTask task =
+      make_task(is_copying ? proto::SnapshotTask::ROLLBACK : proto::SnapshotTask::FENCE, volume);
+  if (!FEDPOOL_PLANTED_BUG("rollback.skip_confirmation"))
+    FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
+  if (is_copying) {
+    const auto target =
+        std::ranges::find(volume.snapshots(), volume.rollback().snapshot_id(), &proto::VolumeSnapshot::snapshot_id);
+    if (target == volume.snapshots().end() || target->state() != proto::VolumeSnapshot::READY)
+      co_return absl::DataLossError("a recovery has expired the snapshot");
+    // The shards would otherwise preserve blocks for the discarded snapshots.
+    callbacks_.start_cleanup(volume_id);
+    while (state.find_volume(volume_id) != nullptr && needs_cleanup(state, *state.find_volume(volume_id)))
+      co_await sleep_for(runtime_, kPollInterval);
+    // The reservation of an earlier manager is gone. Without one, the allowances still grow with their use.
+    if (job.allowance_bytes.empty()) (co_await reserve_space(job, volume)).IgnoreError();
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await runner_.run_task(task));
+  co_return co_await context_.log.commit_command([&] {
+    // A recovery may have given up some of the task's writes.
+    const proto::VolumeLayout* current = state.find_volume(volume_id);
+    const bool is_damaged = is_copying && current != nullptr && !replication::has_unexpired_snapshot(*current);
+    return is_damaged ? proto::PoolCommand() : make_rollback_step_command(state, volume_id, volume.rollback());
+  });
+}
+
+Task<Status> RollbackManager::reserve_space(Job& job, const proto::VolumeLayout& volume) {
+  const ReplicatedState& state = context_.state;
+  Observations& observations = context_.observations;
+  const proto::SnapshotTask task = make_task(proto::SnapshotTask::ROLLBACK, volume);
+  const Result<ShardBytes> byte_counts = co_await runner_.measure_rollback(task);
+  if (!byte_counts.ok() || byte_counts->empty()) co_return byte_counts.status();
+  uint64_t needed_bytes = 0;
+  for (const auto& [index, byte_count] : *byte_counts) needed_bytes += byte_count;
+  const auto make_error = [&](const std::string& cause) {
+    return absl::ResourceExhaustedError(fmt::format(
+        "the newer snapshots need {} to keep their contents, but {}; delete snapshots, or use --discard-newer",
+        format_size(needed_bytes), cause));
+  };
+  const uint64_t used_bytes = sum_slot_bytes(state, observations);
+  if (used_bytes + needed_bytes > get_snapshot_limit(state.get_target())) {
+    co_return make_error(fmt::format("the pool's snapshots use {} of its --snapshot-limit of {}",
+                                     format_size(used_bytes), format_size(get_snapshot_limit(state.get_target()))));
+  }
+  job.allowance_bytes = *byte_counts;
+  for (const auto& [index, byte_count] : job.allowance_bytes) {
+    ShardProgress& progress = observations.shards[index];
+    if (progress.rollback_bytes == 0)
+      progress.rollback_base_bytes = observations.estimate_slot_bytes(state.get_shards()[static_cast<int>(index)]);
+    progress.rollback_bytes += byte_count;
+    context_.notify_shard_change(index);
+  }
+  const TimePoint deadline = context_.get_time() + kAllowanceTimeout;
+  for (const auto& [index, byte_count] : *byte_counts) {
+    while (!has_granted(observations, state.get_shards()[static_cast<int>(index)])) {
+      if (context_.get_time() >= deadline)
+        co_return make_error(fmt::format("the servers of shard {} cannot grant {}", index, format_size(byte_count)));
+      co_await sleep_for(runtime_, kPollInterval);
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+void RollbackManager::release_space(Job& job) {
+  for (const auto& [index, byte_count] : std::exchange(job.allowance_bytes, {})) {
+    context_.observations.shards[index].rollback_bytes -= byte_count;
+    context_.notify_shard_change(index);
+  }
+}
+
+}  // namespace fedpool::pool

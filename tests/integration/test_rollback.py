@@ -1,11 +1,13 @@
 """Rollbacks with real NBD clients."""
 
-import nbd
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from harness.blocks import BLOCK_BYTES, MIB, count_versions, fill_range
 from harness.fleet import Fleet
 from harness.nbd_clients import run_client
+from harness.waiting import wait_until
 
 VOLUME_BYTES = 32 * MIB
 BLOCK_COUNT = VOLUME_BYTES // BLOCK_BYTES
@@ -24,3 +26,46 @@ def fleet(fleet: Fleet) -> Fleet:
     fleet.cli.run("snapshot", "create", "db/disk@second")
     disk.shutdown()
     return fleet
+
+
+def test_volume_gets_the_contents_of_either_snapshot(fleet: Fleet) -> None:
+    disk = fleet.connect_volume("db/disk")
+    fill_range(disk, 3, 0, MIB)
+    disk.shutdown()
+    for name in ("first", "second"):
+        assert f"is rolled back to {name}" in fleet.cli.run("volume", "rollback", f"db/disk@{name}")
+        uris = [fleet.get_uri(export) for export in ("db/disk", f"db/disk@{name}")]
+        run_client("qemu-img", "compare", *uris)
+        assert run_client("nbdinfo", "--map", uris[0]) == run_client("nbdinfo", "--map", uris[1])
+    assert count_versions(fleet.connect_volume("db/disk"), 0) == {2: BLOCK_COUNT}
+    assert "to second: finished" in fleet.cli.run("volume", "show", "db/disk")
+
+
+def test_rollback_outlasts_its_manager(fleet: Fleet) -> None:
+    manager = fleet.cli.get_pool("db")["manager"]
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(fleet.cli.run, "volume", "rollback", "db/disk@first", "--discard-newer")
+        wait_until(lambda: "rollback" in fleet.cli.run_json("volume", "list", "db")[0], "the start of the rollback")
+        fleet.kill_processes(manager)
+        command.result()
+    assert count_versions(fleet.connect_volume("db/disk"), 0) == {1: BLOCK_COUNT // 2, 0: BLOCK_COUNT // 2}
+    assert [snapshot["name"] for snapshot in fleet.cli.run_json("snapshot", "list", "db")] == ["db/disk@first"]
+    kinds = [event["kind"] for event in fleet.cli.run_json("pool", "events", "db")]
+    assert [kind for kind in kinds if kind.startswith("rollback")] == ["rollback_started", "rollback_finished"]
+
+
+def test_refused_commands_name_the_cause_and_change_nothing(fleet: Fleet) -> None:
+    def check_refusal(arguments: str, exit_code: int, message: str) -> None:
+        result = fleet.cli.run_unchecked("volume", "rollback", *arguments.split())
+        assert result.returncode == exit_code and message in result.stderr, (arguments, result.stderr)
+
+    check_refusal("db/disk", 2, "does not have the form POOL/VOLUME@SNAPSHOT")
+    check_refusal("db/other@first", 1, "does not exist")
+    check_refusal("db/disk@other", 1, "snapshot db/disk@other does not exist")
+    check_refusal("db/disk@first --abort", 1, "no rollback to db/disk@first is in progress")
+    fleet.cli.run("pool", "set", "db", "--snapshot-limit=24MiB")
+    check_refusal("db/disk@first", 1, "the newer snapshots need 32 MiB")
+    disk = fleet.connect_volume("db/disk")
+    check_refusal("db/disk@first --discard-newer", 1, "volume db/disk is attached on")
+    assert count_versions(disk, 0) == {2: BLOCK_COUNT}
+    assert len(fleet.cli.run_json("snapshot", "list", "db")) == 2

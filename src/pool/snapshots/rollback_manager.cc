@@ -7,7 +7,6 @@
 #include "base/backoff.h"
 #include "base/log.h"
 #include "base/quantity.h"
-#include "base/test_hooks.h"
 #include "pool/manager/change_confirmation.h"
 #include "pool/snapshots/rollback_commands.h"
 #include "pool/snapshots/snapshot_commands.h"
@@ -165,7 +164,7 @@ Task<Status> RollbackManager::start_rollback(Job& job, const Request& request) {
     }
     FEDPOOL_CO_RETURN_IF_ERROR(status);
     // Otherwise the rollback could start, but not end.
-    FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
+    FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_, RackRequirement::kCopies)).status());
     const Result<proto::PoolCommand> command = make_rollback_command(context_.state, request);
     if (!command.ok() || command->volumes().empty()) co_return command.status();
     FEDPOOL_CO_RETURN_IF_ERROR(co_await reserve_space(job, command->volumes(0)));
@@ -186,8 +185,8 @@ Task<Status> RollbackManager::run_step(VolumeId volume_id, Job& job) {
   const bool is_copying = volume.rollback().state() == VolumeRollback::COPYING;
   const proto::SnapshotTask task =
       make_task(is_copying ? proto::SnapshotTask::ROLLBACK : proto::SnapshotTask::FENCE, volume);
-  if (!FEDPOOL_PLANTED_BUG("rollback.skip_confirmation"))
-    FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
+  // A recovery that keeps the next writes must keep this state too.
+  FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_, RackRequirement::kCopies)).status());
   if (is_copying) {
     const auto target =
         std::ranges::find(volume.snapshots(), volume.rollback().snapshot_id(), &proto::VolumeSnapshot::snapshot_id);

@@ -69,7 +69,8 @@ ResponseTask<proto::CreateSnapshotRequest> SnapshotManager::handle_request(proto
   const Result<uint64_t> snapshot_id = co_await create_with_lock(request, volume_ids);
   // A caller that repeats an unconfirmed creation takes kAlreadyExists for its confirmation.
   if (!snapshot_id.ok() && !absl::IsAlreadyExists(snapshot_id.status())) co_return snapshot_id.status();
-  const Confirmation confirmation = co_await confirm_catalog(context_);
+  // A snapshot must survive what an acknowledged write survives.
+  const Confirmation confirmation = co_await confirm_catalog(context_, RackRequirement::kCopies);
   FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
   FEDPOOL_CO_RETURN_IF_ERROR(snapshot_id.status());
   proto::CreateSnapshotRequest::Response response;

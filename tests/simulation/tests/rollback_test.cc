@@ -212,7 +212,8 @@ TEST_F(Rollbacks, CanBeAbortedIfASnapshotBlockIsLost) {
     for (const uint64_t address : device.get_image().list_nonzero_blocks()) {
       Bytes block(kBlockBytes);
       device.get_image().read_bytes(address * kBlockBytes, block);
-      if (std::ranges::count(block, 1) > kBlockBytes / 2) device.corrupt_bytes(address * kBlockBytes, kBlockBytes);
+      if (std::ranges::count(block, 1) > std::ssize(block) / 2)
+        device.corrupt_bytes(address * kBlockBytes, kBlockBytes);
     }
   }
   client::Volume& volume = open_volume();

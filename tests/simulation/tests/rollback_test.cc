@@ -238,6 +238,7 @@ TEST_F(Rollbacks, FailTheClientsOfAGatewayThatWasSilent) {
   volume.add_connection();
   write_bytes(0, kMiB, 2);
   const PartitionId partition_id = cluster.get_network().isolate({&gateway.get_process()});
+  cluster.get_network().reset_connections(gateway.get_process());
   cluster.advance_time(2min);
   ASSERT_OK(roll_back("first"));
   cluster.get_network().heal(partition_id);
@@ -253,7 +254,8 @@ class LateRunner : public Rollbacks, public testing::WithParamInterface<bool> {}
 INSTANTIATE_TEST_SUITE_P(HasBug, LateRunner, testing::Bool());
 
 TEST_P(LateRunner, WritesNothingAfterTheEnd) {
-  const auto bug = enable_planted_bug(GetParam() ? "rollback.runner_without_check" : "");
+  std::optional<decltype(enable_planted_bug(""))> bug;
+  if (GetParam()) bug.emplace(enable_planted_bug("rollback.runner_without_check"));
   start_rollback();
   const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
   proto::SnapshotTask task;

@@ -1,6 +1,6 @@
 # Snapshots
 
-[docs/internals/snapshots.md](../docs/internals/snapshots.md) describes the result. Clones and rollback are not built.
+[docs/internals/snapshots.md](../docs/internals/snapshots.md) describes the result.
 
 ## Problem
 

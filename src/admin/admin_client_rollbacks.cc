@@ -17,7 +17,8 @@ Task<Result<proto::VolumeRollback>> AdminClient::roll_back_volume(ExportName nam
   const Result<VolumeInfo> volume = co_await get_volume(name.pool_name, name.volume_name);
   if (!volume.ok()) co_return volume.status();
   proto::VolumeRollback rollback = volume->rollback.value_or(proto::VolumeRollback());
-  const bool is_joining = replication::is_in_progress(rollback) && rollback.snapshot_name() == name.snapshot_name;
+  const bool is_joining =
+      (replication::is_in_progress(rollback) || options.aborts) && rollback.snapshot_name() == name.snapshot_name;
   if (options.aborts && !is_joining)
     co_return absl::FailedPreconditionError(fmt::format("no rollback to {} is in progress", name.to_short_string()));
   const Result<SnapshotInfo> snapshot = co_await get_snapshot(name);

@@ -118,12 +118,13 @@ def check_snapshot_operations(api: ApiClient) -> None:
     api.send_request("DELETE", path, expected_status=409)
     api.send_request("DELETE", f"{path}/hold", expected_status=204)
     check_clone_operations(api, path)
+    api.send_request("DELETE", f"{path}/rollback", expected_status=409)
     rollback = api.send_request("POST", f"{path}/rollback?discard_newer=true")
     assert rollback["snapshot"] == "first"
     wait_until(
         lambda: api.send_request("GET", "pools/db/volumes/disk")["rollback"]["state"] == "finished", "the rollback"
     )
-    api.send_request("DELETE", f"{path}/rollback", expected_status=409)
+    assert api.send_request("DELETE", f"{path}/rollback")["state"] == "finished"
     api.send_request("DELETE", path, expected_status=204)
     api.send_request("DELETE", path, expected_status=404)
 

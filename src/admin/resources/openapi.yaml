@@ -500,7 +500,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: abortRollback
-      summary: End a rollback that cannot finish. Each block then has its old or its restored contents.
+      summary: End a rollback that cannot finish. Each block then has its old or its restored contents. One that has ended stays as it is.
       responses:
         "200":
           description: Success.

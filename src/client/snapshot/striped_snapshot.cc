@@ -103,8 +103,7 @@ Task<Result<BufferList>> StripedSnapshot::read_buffers(uint64_t offset, uint64_t
     if (!permit.ok()) co_return permit.status();
     const Result<Buffer> data = co_await read_piece(piece, make_options());
     if (!data.ok()) co_return data.status();
-    buffers[index] =
-        data->empty() ? Buffer::allocate_zeroed(piece.length) : data->get_slice(piece.first_byte, piece.length);
+    buffers[index] = piece.extract_bytes(*data, cipher_);
     co_return absl::OkStatus();
   };
   FEDPOOL_CO_RETURN_IF_ERROR(

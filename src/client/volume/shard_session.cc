@@ -292,6 +292,9 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
                   sent.blocks.end, sent.data.size());
     const RangeLock::MergeableWrites merged_writes = lock->list_mergeable_writes();
     for (const MergeableWrite* merged : merged_writes) merged->copy_bytes(sent.data);
+    if (write.cipher != nullptr)
+      sent.data = write.cipher->encrypt_blocks(get_shard_index(), sent.blocks.begin,
+                                               write.is_partial() ? sent.data : write.data);
     attempt.reset();
     attempt_ownership = admission->ownership;
     if (attempt_ownership->get_state().is_clone && !FEDPOOL_PLANTED_BUG("clone.trim_ignores_kind"))
@@ -488,6 +491,7 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
                                inherited.begin - blocks.begin);
     }
   }
+  if (write.cipher != nullptr) data = write.cipher->decrypt_blocks(get_shard_index(), blocks.begin, data);
   std::copy(write.data.begin(), write.data.end(), data.data() + write.first_byte);
   co_return data;
 }

@@ -7,6 +7,7 @@
 #include "client/volume/range_lock.h"
 #include "client/volume/recent_writers.h"
 #include "client/volume/write_throttle.h"
+#include "encryption/block_cipher.h"
 #include "runtime/mutex.h"
 
 namespace fedpool::client {
@@ -23,6 +24,7 @@ struct ShardWrite {
   // The write stores what the blocks inherit, and fails with make_inheritance_error() unless all are inherited. It
   // changes no contents, and so needs no claim.
   bool is_flattening = false;
+  const encryption::BlockCipher* cipher = nullptr;  // If set, `data` is plaintext, and the stored blocks are not.
 
   [[nodiscard]] bool is_partial() const { return !data.empty() && data.size() != blocks.size() * kBlockBytes; }
   // Returns the blocks that a partial write must read.
@@ -114,6 +116,7 @@ class ShardSession {
   Task<Status> wait_for_write_quorum(TimePoint deadline);
   [[nodiscard]] ScopedIncrement count_sent_write();
   Task<Status> wait_for_throttle(TimePoint deadline);
+  [[nodiscard]] uint32_t get_shard_index() const { return locator_.get_route()->get_config().shard_index(); }
   [[nodiscard]] bool lacks_claim() const;
   // As RollbackGate::check_request(), but fails with kCancelled the first time that the record may be outdated.
   Status check_rollback(Ownership& ownership, const RequestOptions& options, bool& has_fenced_again);

@@ -4,6 +4,7 @@
 
 #include "base/task_scope.h"
 #include "base/throttle.h"
+#include "pool/keys.pb.h"
 #include "pool/manager/auction_runner.h"
 #include "pool/manager/capacity_admission.h"
 #include "pool/manager/change_confirmation.h"
@@ -75,6 +76,8 @@ class Manager {
     if (!rollbacks_) co_return absl::UnimplementedError("this server runs no tasks of snapshots");
     co_return co_await rollbacks_->handle_request(std::move(request));
   }
+  ResponseTask<proto::RegisterKeyRequest> handle_request(proto::RegisterKeyRequest request);
+  ResponseTask<proto::ClassifyVolumesRequest> handle_request(proto::ClassifyVolumesRequest request);
   template <SnapshotRequest Request>
   ResponseTask<Request> handle_request(Request request) {
     if (!snapshots_) co_return absl::UnimplementedError("snapshots are not implemented in this version of fedpool");

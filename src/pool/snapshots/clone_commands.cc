@@ -91,6 +91,11 @@ Result<VolumeSource> resolve_source(const ReplicatedState& state, const VolumeSo
         fmt::format("volume {} has no ready snapshot with snapshot_id={}", volume_name, requested.snapshot_id()));
   }
   FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), *volume));
+  if (volume->has_key_check()) {
+    return absl::FailedPreconditionError(
+        fmt::format("snapshot {}@{} is encrypted, and cannot be cloned; copy its export to a new volume", volume_name,
+                    snapshot->name()));
+  }
   if (size_bytes < snapshot->size_bytes()) {
     return absl::InvalidArgumentError(fmt::format("--size must be at least the {} of snapshot {}@{}, but is {}",
                                                   format_size(snapshot->size_bytes()), volume_name, snapshot->name(),

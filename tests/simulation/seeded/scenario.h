@@ -50,6 +50,7 @@ enum class Focus {
   kClones,          // As kSnapshots, with a tree of clones that are flattened, and often no other snapshots.
   kSnapshots,       // Snapshots of two volumes are created, read and deleted, in a scenario of another focus.
   kExclusive,       // Gateways compete for an exclusive volume, in a scenario of another focus.
+  kEncryption,      // As kSnapshots, in encrypted pools.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.

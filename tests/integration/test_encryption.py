@@ -189,3 +189,13 @@ def test_key_that_cannot_be_destroyed_is_reported(fleet: Fleet) -> None:
     write_key_program(fleet, "keys")
     assert fleet.cli.run_json("key", "prune", flag) == [key | {"state": "destroyed"}]
     assert not list_key_paths(fleet)
+
+
+def test_rollback_needs_no_key(fleet: Fleet) -> None:
+    with connect_libnbd(fleet.get_uri("db/disk", "host")) as handle:
+        handle.pwrite(MARKER_BLOCK, BLOCK_BYTES)
+        fleet.cli.run("snapshot", "create", "db/disk@first")
+        handle.pwrite(b"x" * 3 * BLOCK_BYTES, 0)
+    fleet.cli.run("volume", "rollback", "db/disk@first")
+    with connect_libnbd(fleet.get_uri("db/disk", "host")) as handle:
+        assert handle.pread(3 * BLOCK_BYTES, 0) == bytes(BLOCK_BYTES) + MARKER_BLOCK + bytes(BLOCK_BYTES)

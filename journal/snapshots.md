@@ -51,7 +51,7 @@ does not show the index row and three small requests of each first overwrite, or
 ## The control plane
 
 A creation commits a `PENDING` record, confirms the catalog, assigns the cut, commits `READY` and confirms again. It makes three attempts,
-each with a new identifier. For 10 s, an attempt that a new config or owner interrupts does not count: the end of one move could use all three. A deletion removes the record, and a background task clears the slots.
+each with a new identifier. For 10 s, an attempt that a new config or owner interrupts does not count: the end of one move could use all three. `READY` must reach as many racks as a write, or a recovery that keeps every write could lose the snapshot (one seed). A deletion removes the record, and a background task clears the slots.
 
 | Question | Choice | Rejected, and why |
 |---|---|---|

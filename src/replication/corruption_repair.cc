@@ -157,6 +157,8 @@ Task<bool> is_retained_version_needed(Member& member, VolumeId volume_id, BlockR
     co_return false;
   }
   for (const VersionedRange write : member.get_view(volume_id).list_uncommitted_writes(block)) {
+    // A sealed write stays uncommitted after it is preserved.
+    if (write.version <= member.get_volume_state(volume_id)->commit_state.get_watermark()) continue;
     const Status status =
         (co_await member.read_blocks(shaper::IoClass::kRepair, volume_id, block, write.version)).status();
     if (!status.ok()) co_return true;

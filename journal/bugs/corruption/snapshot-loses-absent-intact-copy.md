@@ -15,7 +15,10 @@ good, although the third server returned.
 
 The manager now also renews a config whose salvage source is gone, because the owner would wait for it forever.
 
-**Cost.** The shard's writes to that volume stop at the tail limit until the server returns or is removed, as they already did while it was a replica.
+The first version of this fix left the pool degraded in 3 of 2,000 seeds, after a successful salvage. It kept a block suspect below any uncommitted
+write, and a sealed write stays so. It now considers only writes above the watermark. If no tenant uses the volume when the server returns, the manager opens an epoch.
+
+**Cost.** The shard's writes to that volume stop at the tail limit until the server returns or a recovery gives it up, as they already did while it was a replica.
 
 | Rejected | Why |
 |---|---|

@@ -62,11 +62,7 @@ VolumeRollback RollbackManager::get_rollback(VolumeId volume_id) const {
 
 proto::SnapshotTask RollbackManager::make_task(proto::SnapshotTask::Kind kind,
                                                const proto::VolumeLayout& volume) const {
-  proto::SnapshotTask task;
-  task.set_pool_id(context_.state.get_header().pool_id());
-  task.set_pool_name(context_.state.get_header().name());
-  task.set_kind(kind);
-  task.set_revision(context_.state.get_snapshot().revision());
+  proto::SnapshotTask task = make_snapshot_task(context_.state, kind);
   *task.add_volumes() = volume;
   return task;
 }

@@ -79,6 +79,15 @@ Status add_snapshot(const ReplicatedState& state, VolumeSnapshot snapshot, proto
 
 }  // namespace
 
+proto::SnapshotTask make_snapshot_task(const ReplicatedState& state, proto::SnapshotTask::Kind kind) {
+  proto::SnapshotTask task;
+  task.set_pool_id(state.get_header().pool_id());
+  task.set_pool_name(state.get_header().name());
+  task.set_kind(kind);
+  task.set_revision(state.get_snapshot().revision());
+  return task;
+}
+
 Result<VolumeIds> resolve_targets(const ReplicatedState& state, proto::CreateSnapshotRequest& request) {
   if (request.targets().empty() || request.targets_size() > kMaxSnapshotTargetCount) {
     return absl::InvalidArgumentError(fmt::format("a request must name from 1 to {} snapshots, but names {}",

@@ -16,6 +16,9 @@ inline constexpr int kMaxSnapshotTargetCount = 64;
 
 using VolumeIds = std::set<VolumeId>;
 
+// Returns a task of the present revision, without volumes.
+proto::SnapshotTask make_snapshot_task(const ReplicatedState& state, proto::SnapshotTask::Kind kind);
+
 // Checks the names and the volumes of `request`, and sets each volume_id.
 Result<VolumeIds> resolve_targets(const ReplicatedState& state, proto::CreateSnapshotRequest& request);
 // Returns the snapshot_id with which an earlier copy of `request` has succeeded.

@@ -10,6 +10,7 @@
 #include "base/quantity.h"
 #include "pool/manager/change_confirmation.h"
 #include "pool/snapshots/clone_commands.h"
+#include "pool/snapshots/salvage_tasks.h"
 #include "pool/snapshots/snapshot_space.h"
 #include "replication/volume_layout.h"
 
@@ -43,19 +44,11 @@ SnapshotManager::SnapshotManager(ManagerContext& context, TaskRunner& local_runn
     : context_(context), commit_change_(std::move(commit_change)), dispatcher_(context.server.runtime, local_runner) {
   tasks_.spawn(resume_cleanups());
   tasks_.spawn(expire_snapshots());
+  tasks_.spawn(run_salvage_tasks(context_, dispatcher_));
 }
 
 bool SnapshotManager::is_any_locked(const VolumeIds& volume_ids) const {
   return std::ranges::any_of(volume_ids, [&](VolumeId volume_id) { return locked_ids_.contains(volume_id); });
-}
-
-proto::SnapshotTask SnapshotManager::make_task(proto::SnapshotTask::Kind kind, uint64_t revision) const {
-  proto::SnapshotTask task;
-  task.set_pool_id(context_.state.get_header().pool_id());
-  task.set_pool_name(context_.state.get_header().name());
-  task.set_kind(kind);
-  task.set_revision(revision);
-  return task;
 }
 
 ResponseTask<proto::CreateSnapshotRequest> SnapshotManager::handle_request(proto::CreateSnapshotRequest request) {
@@ -125,7 +118,8 @@ Task<Result<uint64_t>> SnapshotManager::create_snapshots(const proto::CreateSnap
       created_id = find_created_snapshot(state, request);
       Result<proto::PoolCommand> command =
           make_begin_command(state, request, context_.server.runtime.get_wall_time().time_since_epoch() / 1ms);
-      task = make_task(proto::SnapshotTask::CUT, state.get_snapshot().revision() + 1);
+      task = make_snapshot_task(state, proto::SnapshotTask::CUT);
+      task.set_revision(task.revision() + 1);
       if (command.ok()) *task.mutable_volumes() = command->volumes();
       return command;
     }));
@@ -326,7 +320,7 @@ Task<Status> SnapshotManager::run_cleanup_task(VolumeId volume_id) {
   // A revision above that of a cut in progress would make the shards refuse the cut.
   if (!is_cleanup_due(volume_id)) co_return absl::OkStatus();
   const uint64_t revision = context_.state.get_snapshot().revision();
-  proto::SnapshotTask task = make_task(proto::SnapshotTask::CLEANUP, revision);
+  proto::SnapshotTask task = make_snapshot_task(context_.state, proto::SnapshotTask::CLEANUP);
   *task.add_volumes() = *context_.state.find_volume(volume_id);
   FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
   Status status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/true, kCleanupTimeout);

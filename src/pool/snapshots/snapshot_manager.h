@@ -42,7 +42,6 @@ class SnapshotManager {
 
  private:
   [[nodiscard]] bool is_any_locked(const VolumeIds& volume_ids) const;
-  [[nodiscard]] proto::SnapshotTask make_task(proto::SnapshotTask::Kind kind, uint64_t revision) const;
   // Returns the snapshot_id. May leave PENDING records if it fails.
   Task<Result<uint64_t>> create_snapshots(const proto::CreateSnapshotRequest& request, const VolumeIds& volume_ids);
   Task<Result<uint64_t>> create_with_lock(const proto::CreateSnapshotRequest& request, const VolumeIds& volume_ids);

@@ -102,6 +102,52 @@ TEST_F(LostBlock, DrainedServerRepairsTheBlockWhenItsSectorRecovers) {
   EXPECT_TRUE(server->get_instance()->get_ledger().get_grants().empty());
 }
 
+// The snapshot disk@old needs kBlockIndex, whose only intact copy is on a crashed server that a repair has replaced.
+class OverwrittenAbsentBlock : public LostBlock {
+ protected:
+  SimulatedServer& overwrite_block() {
+    create_pool(2);
+    EXPECT_OK(cluster.run_task(cluster.get_admin().create_snapshots({{"db", "disk", "", "old"}}, false)));
+    const auto copies = find_copies();
+    EXPECT_EQ(copies.size(), 2);
+    copies.at(0).first->get_device().corrupt_bytes(copies.at(0).second, 1);
+    copies.at(1).first->crash();
+    EXPECT_TRUE(cluster.wait_until([&] { return has_salvage_source(); }, 5min, 1s));
+    EXPECT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(3)));
+    cluster.advance_time(1min);
+    return *copies.at(1).first;
+  }
+
+  bool has_salvage_source() {
+    const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+    return std::ranges::any_of(layout.shards(), [](const auto& config) { return !config.salvage_sources().empty(); });
+  }
+};
+
+TEST_F(OverwrittenAbsentBlock, IsSalvagedWithoutAGateway) {
+  SimulatedServer& absent_server = overwrite_block();
+  cluster.get_gateways().front().crash();
+  restart_server(absent_server);
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 2min));
+  const auto snapshot = cluster.run_task(cluster.add_gateway().get_catalog().open_snapshot({"db", "disk"}, "old"));
+  ASSERT_OK(snapshot);
+  const Result<Buffer> data = cluster.run_task((*snapshot)->read(kBlockIndex * kBlockBytes, kBlockBytes));
+  ASSERT_OK(data);
+  EXPECT_TRUE(std::ranges::equal(*data, make_block(2)));
+}
+
+TEST_F(OverwrittenAbsentBlock, StopsWritesUntilItsServerIsGivenUp) {
+  const std::string name = overwrite_block().get_name();
+  Status status;
+  for (int count = 0; count < 2000 && status.ok(); ++count)
+    status = cluster.write_block(pool_id, kBlockIndex, make_block(4));
+  EXPECT_THAT(status, has_error(absl::StatusCode::kDeadlineExceeded, "restart " + name));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({name})));
+  ASSERT_OK(cluster.recover());
+  EXPECT_TRUE(cluster.wait_until([&] { return !has_salvage_source(); }, 1min));
+  for (int count = 0; count < 2000; ++count) ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(4)));
+}
+
 TEST(LostBlocks, OneThatStaysLostDoesNotStopTheSalvageAfterARestart) {
   constexpr uint64_t kBlockCount = 20000;
   constexpr uint64_t kFirstIndex = kBlockCount - 400;

@@ -638,7 +638,9 @@ TEST(SnapshotsThatARebuildLoses, AreCleanedAndTheirIdsAreNotReused) {
   cluster.advance_time(5s);
   for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->crash();
   cluster.advance_time(5s);
-  const uint64_t lost_id = test.create_snapshots({"a@2"}).value().snapshot_id();
+  ASSERT_THAT(test.create_snapshots({"a@2"}), has_error(StatusCode::kUnknown, "only 2 of 3 racks"));
+  ASSERT_THAT(test.list_snapshots("a"), ElementsAre("1", "2"));
+  const uint64_t lost_id = test.list_cuts().back().task.revision();
   std::vector<std::string> lost_names;
   for (SimulatedServer& server : cluster.get_servers()) {
     if (server.get_rack() == "rack-0") continue;

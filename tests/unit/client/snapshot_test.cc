@@ -601,6 +601,22 @@ TEST_P(AbsentIntactCopyRule, ReachesASnapshotFromAfterTheReplacement) {
   expect_salvage(gateway, snapshot_id);
 }
 
+// The takeover seals the write, and the members list it as uncommitted until a later fence drops that seal.
+TEST_F(AbsentIntactCopy, LeavesNoSuspectBlockBelowASealedWrite) {
+  Gateway& writer = hide_intact_copy();
+  replace_absent_server();
+  ASSERT_OK(write_blocks(writer, kBlock, 2));
+  writer.process.pause();
+  Gateway& owner = add_gateway();
+  ASSERT_EQ(read_block(owner, kBlock), 2);
+  servers[2].process.resume();
+  ASSERT_TRUE(simulation.wait_until([&] { return has_entry(4, 1); }, 10s, 10ms));
+  simulation.advance_time(500ms);
+  owner.process.pause();
+  simulation.advance_time(10s);
+  EXPECT_EQ(servers[4].get_status().corrupt_block_count, 0);
+}
+
 TEST_F(AbsentIntactCopy, StopsNoWriteOnceItsServerIsRemoved) {
   Gateway& gateway = hide_intact_copy();
   replace_absent_server();

@@ -13,12 +13,13 @@ good, although the third server returned.
 | The server restarted | The link had reached only the corrupt copies. The next history linked the entry to itself, and released the source. | A deferred entry above a hole is linked anew to its source. |
 | The same, in a merge | The merge found an entry in the predecessor, and cleared the source. | The same. A hidden cut is removed only after the watermark has passed its merge, so the next slot is that source. |
 
-The manager now also renews a config whose salvage source is gone, because the owner would wait for it forever.
+The manager now also renews a config whose salvage source is gone, and marks one that is removed and silent, because the owner would wait forever.
+A removed server stays a salvage source, and `cluster recover` finds nothing to recover; only a test with a real manager showed that.
 
 The first version of this fix left the pool degraded in 3 of 2,000 seeds, after a successful salvage. It kept a block suspect below any uncommitted
 write, and a sealed write stays so. It now considers only writes above the watermark. If no tenant uses the volume when the server returns, the manager opens an epoch.
 
-**Cost.** The shard's writes to that volume stop at the tail limit until the server returns or a recovery gives it up, as they already did while it was a replica.
+**Cost.** The shard's writes to that volume stop at the tail limit until the server returns or is removed, as they already did while it was a replica.
 
 | Rejected | Why |
 |---|---|

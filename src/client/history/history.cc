@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "client/history/salvage_read.h"
 #include "client/ownership/fence.h"
 #include "replication/epoch.h"
 #include "runtime/parallel.h"
@@ -179,7 +180,8 @@ Task<Status> History::load_control() {
   // An absent server may have an intact copy, and the members need time to fetch it.
   const ShardRoute& route = ownership_->get_route();
   const TimePoint now = ownership_->get_runtime().get_time();
-  const bool may_have_copy = route.find_unresponsive(kStallTime).any() || !route.get_config().salvage_sources().empty();
+  const bool may_have_copy =
+      route.find_unresponsive(kStallTime).any() || find_awaited_salvage_source(route.get_config()) != nullptr;
   control_loss_time_ = may_have_copy ? TimePoint::max() : std::min(control_loss_time_, now + kControlRepairTimeout);
   if (now < control_loss_time_) co_return control.status();
   // No write is preserved from now on, so the cuts must not return with a copy that becomes readable again.

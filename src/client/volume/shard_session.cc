@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "client/clone/inherited_blocks.h"
 #include "client/exclusive/writer_claim.h"
+#include "client/history/salvage_read.h"
 #include "client/quorum/quorum_write.h"
 #include "client/quorum/unwritten_probe.h"
 #include "client/volume/mergeable_write.h"
@@ -452,12 +453,11 @@ Task<Status> ShardSession::wait_for_tail_capacity(Ownership& ownership, RequestO
   options.deadline = get_deadline();
   if (!has_write_timed_out(options.deadline)) co_return absl::OkStatus();
   const proto::ShardConfig& config = ownership.get_route().get_config();
-  if (epochs_.has_had_history() && !config.salvage_sources().empty() && is_write_quorum_reachable()) {
+  const proto::ShardMember* source = find_awaited_salvage_source(config);
+  if (epochs_.has_had_history() && source != nullptr && is_write_quorum_reachable()) {
     co_return absl::DeadlineExceededError(
-        fmt::format("a snapshot in shard {} may need a block that is corrupt on the replicas; restart {}, or give it "
-                    "up with `fedpool "
-                    "server remove` and `fedpool cluster recover`",
-                    config.shard_index(), config.salvage_sources(0).server().name()));
+        fmt::format("a snapshot in shard {} may need a block that is corrupt on the replicas; restart {}, or remove it",
+                    config.shard_index(), source->server().name()));
   }
   if (!epochs_.has_had_history() || !ownership.has_full_member())
     co_return make_write_quorum_error(ownership.get_route());

@@ -22,7 +22,8 @@ bool is_searched_salvage_source(const proto::ShardRecord& shard, const Observati
 void update_salvage_sources(proto::ShardRecord& shard, const Observations& observations,
                             const replication::ShardQuorum& quorum);
 
-// Whether a salvage source of the config has another address, or is none any more. An owner waits for each.
+// Whether a salvage source of the config has another address or disk_state, or is none any more. An owner waits for
+// each.
 bool are_salvage_sources_outdated(const proto::ShardRecord& shard, const Observations& observations);
 
 }  // namespace fedpool::pool

@@ -17,7 +17,8 @@ std::set<VolumeId> list_waiting_volumes(const ReplicatedState& state, const Obse
   std::set<VolumeId> volume_ids;
   for (const proto::ShardRecord& shard : state.get_shards()) {
     const auto is_absent_source = [&](const proto::GrantRecord& record) {
-      return is_salvage_source(shard, observations, record) && !observations.get_member(record).is_reachable();
+      return is_salvage_source(shard, observations, record) && !observations.get_member(record).is_reachable() &&
+             !observations.get_member(record).peer.is_removed;
     };
     if (shard.config().salvage_sources().empty() || std::ranges::any_of(shard.grants(), is_absent_source)) continue;
     for (const proto::GrantRecord* replica : list_replicas(shard)) {

@@ -105,14 +105,14 @@ TEST_F(LostBlock, DrainedServerRepairsTheBlockWhenItsSectorRecovers) {
 // The snapshot disk@old needs kBlockIndex, whose only intact copy is on a crashed server that a repair has replaced.
 class OverwrittenAbsentBlock : public LostBlock {
  protected:
-  SimulatedServer& overwrite_block() {
+  SimulatedServer& overwrite_block(bool awaits_repair = true) {
     create_pool(2);
     EXPECT_OK(cluster.run_task(cluster.get_admin().create_snapshots({{"db", "disk", "", "old"}}, false)));
     const auto copies = find_copies();
     EXPECT_EQ(copies.size(), 2);
     copies.at(0).first->get_device().corrupt_bytes(copies.at(0).second, 1);
     copies.at(1).first->crash();
-    EXPECT_TRUE(cluster.wait_until([&] { return has_salvage_source(); }, 5min, 1s));
+    EXPECT_TRUE(!awaits_repair || cluster.wait_until([&] { return has_salvage_source(); }, 5min, 1s));
     EXPECT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(3)));
     cluster.advance_time(1min);
     return *copies.at(1).first;
@@ -136,15 +136,20 @@ TEST_F(OverwrittenAbsentBlock, IsSalvagedWithoutAGateway) {
   EXPECT_TRUE(std::ranges::equal(*data, make_block(2)));
 }
 
-TEST_F(OverwrittenAbsentBlock, StopsWritesUntilItsServerIsGivenUp) {
+TEST_F(OverwrittenAbsentBlock, StopsWritesUntilItsServerIsRemoved) {
   const std::string name = overwrite_block().get_name();
   Status status;
   for (int count = 0; count < 2000 && status.ok(); ++count)
     status = cluster.write_block(pool_id, kBlockIndex, make_block(4));
   EXPECT_THAT(status, has_error(absl::StatusCode::kDeadlineExceeded, "restart " + name));
   ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({name})));
-  ASSERT_OK(cluster.recover());
-  EXPECT_TRUE(cluster.wait_until([&] { return !has_salvage_source(); }, 1min));
+  for (int count = 0; count < 2000; ++count) ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(4)));
+}
+
+TEST_F(OverwrittenAbsentBlock, StopsNoWriteIfItsServerIsRemovedDuringTheRepair) {
+  ASSERT_OK(
+      cluster.run_task(cluster.get_admin().remove_servers({overwrite_block(/*awaits_repair=*/false).get_name()})));
+  cluster.recover().IgnoreError();
   for (int count = 0; count < 2000; ++count) ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(4)));
 }
 

@@ -652,6 +652,9 @@ TEST(SnapshotsThatARebuildLoses, AreCleanedAndTheirIdsAreNotReused) {
   ASSERT_OK(remove_and_recover(cluster, lost_names));
   ASSERT_TRUE(test.wait_for_cleanup());
   EXPECT_THAT(test.list_snapshots("a"), ElementsAre("1"));
+  cluster.refresh_join_addresses();
+  for (const char* rack : {"rack-1", "rack-2"}) cluster.add_server(rack);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(test.pool_id); }, 2min));
   EXPECT_GT(test.create_snapshots({"a@2"}).value().snapshot_id(), lost_id);
 }
 

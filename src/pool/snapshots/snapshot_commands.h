@@ -49,7 +49,7 @@ proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId v
 // Fails with kFailedPrecondition if the snapshot is held, or a clone or a rollback needs it.
 Status check_deletable(const ReplicatedState& state, const proto::VolumeLayout& volume,
                        const proto::VolumeSnapshot& snapshot);
-// Fails with kFailedPrecondition if a snapshot of the volume is held.
+// Fails with kFailedPrecondition if a snapshot of the volume is held, or has a clone in another pool.
 Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume);
 bool has_pending_snapshot(const proto::VolumeLayout& volume);
 // Whether a shard may have a cut without a record: after a removal, and after a rebuild of the pool's group.

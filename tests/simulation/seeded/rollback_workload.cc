@@ -72,7 +72,8 @@ Task<> RollbackWorkload::run_tenant(SimulatedGateway& gateway) {
 Task<> RollbackWorkload::run_reader(SimulatedGateway& gateway) {
   while (true) {
     co_await sleep_for(gateway.get_process(), 1ms);
-    for (size_t index = 0; index < images_.size(); ++index) {
+    // The operator appends images meanwhile.
+    for (size_t index = 0, count = images_.size(); index < count; ++index) {
       if (images_[index].values.empty() && has_snapshot(images_[index]))
         (co_await read_image(gateway, images_[index])).IgnoreError();
     }

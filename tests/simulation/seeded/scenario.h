@@ -112,6 +112,7 @@ struct Scenario {
   size_t clone_count = 0;
   bool has_foreign_clone = false;  // The last clone is in the second pool.
   bool has_snapshots = false;
+  bool has_rollbacks = false;  // Of a further volume in that pool.
   bool has_exclusive_volume = false;
   // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
   bool has_sold_out_undo_space = false;

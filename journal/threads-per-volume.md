@@ -69,6 +69,36 @@ The loop sees at once what a thread has sent, because reads prefer links that ha
 | The threads and their loop poll for 500 µs after an input, and only while at most half of the host's processors run a thread | `/proc/loadavg` has that count, and includes the loops that poll, so the processes of a host need no shared state. |
 | A server polls for a [serial client](small-requests.md#queue-depth-1) under the same condition | One such client kept up to 14 servers spinning, however few cores they shared. On a busy host, that client now has the latency of sleeping servers. |
 
+## Result
+
+One binary (53f0aac3), without I/O threads and with up to three, which the policy starts by itself. Runs last 1 or 2 s, including that start.
+
+| Job | Without | With | Gateway CPU µs without; with |
+|---|---|---|---|
+| vhost-user, steps of 32 without and of 64 with | 73 (71-78) / 135 (134-138) | 130 (120-130) / 198 (178-204) | 14 / 7; 29 / 19 |
+| NBD | 63 (49-67) / 114 (109-129) | 110 (93-140) / 206 (181-206) | 15 / 8; 32 / 18 |
+| Queue depth 512 | 65 (63-76) / 167 (148-184) | 154 (145-170) / 205 (164-224) | 15 / 6; 23 / 17 |
+| Queue depth 16 | 31 (27-33) / 46 (40-49) | 44 (43-46) / 59 (45-60) | 30 / 19; **79 / 56** |
+| `qemu-img bench` over NBD | 24 (20-25) / 32 (27-33) | 37 (33-49) / 41 (39-42) | 37 / 21; **89 / 79** |
+| 20 servers | 67 (47-75) / 114 (108-115) | 104 (89-110) / 164 (149-164) | 15 / 9; 34 / 21 |
+| Four volumes, which start no thread | 178 (166-235) / 405 (392-467) | 177 (173-189) / 437 (424-468) | 19 / 9; 19 / 9 |
+| Queue depth 1, likewise | 8.7 (7.4-9.9) / 10.9 (10.3-12.2) | 8.0 (7.8-8.6) / 11.7 (11.1-12.2) | 113 / 90; 122 / 84 |
+| 1,000 requests a second, likewise | | | 184 / 125; 178 / 122 |
+| vhost-user, **while the hypervisor withheld processors (81 s of waiting for 514 s of work)** | 54 (28-54) / 96 (92-130) | **53 (37-88)** / 155 (117-184) | 18 / 10; 41 / 21 |
+
+The gain costs two to four times the gateway's CPU time per request, on cores that were idle. Under steal, the writes paid that for nothing, probably because the policy compares two
+rates from different instants. Four threads were no faster than three (64 / 143 in the last row), so three are the default now. For 1 MiB requests of one volume, which had threads
+already, the polling and the shorter steps add 5% to 9%, within the noise, and 20% to 30% of CPU time.
+
+## What stands in the way
+
+- **The loop is still the limit,** at 7.6 µs per write and 5 µs per read, including its polling. More needs threads by shard, or fewer cache lines per request. The roofline has one thread
+  in all, so the product is still at three to four times its CPU time per request.
+- **Several busy volumes** gain nothing. Their threads already use the cores, and six servers limit the writes.
+- **`nbdcopy` of an empty 2 TiB volume** was not changed. It takes 3.7 s on 12 servers, against 2 s with qemu-nbd; `qemu-img convert` takes 1.0 s. It asks 16,384 times for 128 MiB, and each
+  answer needs a read quorum of [every shard](wide-workloads.md#block-status-of-40-tb-not-improved). That saturates the loop at 230 µs per request, and the servers poll meanwhile, for 30 CPU seconds.
+  Its four connections could share probes, but each round would then wait for the previous one: by estimate 2.5 s.
+
 ## Checks
 
 A build with ThreadSanitizer ran the stream tests, `test_io_threads.py`, and verified loads over NBD and vhost-user whose links changed threads every 20 ms. It reported only the coverage counters,

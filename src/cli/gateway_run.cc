@@ -256,7 +256,8 @@ Status run_gateway(const Arguments& given_arguments) {
   }
   const unsigned default_thread_count = std::min(std::thread::hardware_concurrency() / 4, 4U);
   arguments.set_default("--threads", {.number = std::max(default_thread_count, 1U)});
-  arguments.set_default("--io-threads", {.number = default_thread_count});
+  // A fourth takes another core and gains nothing (journal/threads-per-volume.md).
+  arguments.set_default("--io-threads", {.number = std::min(default_thread_count, 3U)});
   arguments.set_default("--name", {.text = get_host_name()});
   rpc::KnownServers known_servers;
   return run_session(arguments, serve_volumes, make_gateway_identity(arguments), &known_servers);
@@ -327,7 +328,7 @@ Command make_gateway_run_command() {
            {.name = "--io-threads",
             .type = ValueType::kCount,
             .help = "Further threads that send, receive and encrypt for each of those while requests "
-                    "saturate it [default: a quarter of the cores, up to 4]",
+                    "saturate it [default: a quarter of the cores, up to 3]",
             .max_count = 16,
             .allows_zero = true},
            {.name = "--memory-limit",

@@ -16,6 +16,9 @@ inline constexpr int kMaxSnapshotTargetCount = 64;
 
 using VolumeIds = std::set<VolumeId>;
 
+// Returns a task of the present revision, without volumes.
+proto::SnapshotTask make_snapshot_task(const ReplicatedState& state, proto::SnapshotTask::Kind kind);
+
 // Checks the names and the volumes of `request`, and sets each volume_id.
 Result<VolumeIds> resolve_targets(const ReplicatedState& state, proto::CreateSnapshotRequest& request);
 // Returns the snapshot_id with which an earlier copy of `request` has succeeded.
@@ -43,6 +46,9 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::se
 // Records the success of a CLEANUP task with `task_revision`.
 proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId volume_id, uint64_t task_revision);
 
+// Fails with kFailedPrecondition if the snapshot is held, or a clone or a rollback needs it.
+Status check_deletable(const ReplicatedState& state, const proto::VolumeLayout& volume,
+                       const proto::VolumeSnapshot& snapshot);
 // Fails with kFailedPrecondition if a snapshot of the volume is held, or has a clone in another pool.
 Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume);
 bool has_pending_snapshot(const proto::VolumeLayout& volume);

@@ -59,7 +59,7 @@ the simulator's check of acknowledged writes rejects.
 | Merge in the NBD and vhost-user front ends | Not built. It merges only what arrives together, unless it holds requests back, which needs a second queue with its own order. |
 | **Merged writes stay in the queue, and the attempt counts as their own** (`MergeableWrite`) | Chosen. If it is not committed, each continues as any write that may be stored. So no result is shared, and timeouts need no exception. |
 
-The default workload merges 0.5 writes per seed, too few to show such bugs. With 80% of the writes changed to single sectors of one block, 1,850 seeds of six focuses
+The default workload merges 0.5 writes per seed, too few to show such bugs. With 80% of the writes changed to single sectors of one block, as the focus `sector_writes` now does, 1,850 seeds of six focuses
 merged 31,000 writes without a failure. So did 450 more with clones and snapshots.
 
 Real processes on a loaded host, sequential writes of 512 bytes at queue depth 32, three alternating runs: from 12.6 (11.8-13.4) to 58.7 (55.6-65.3) thousand a second, and from 87 to 17 CPU µs in the gateway and the servers.

@@ -18,7 +18,7 @@ from functools import cache
 from pathlib import Path
 
 # The seeds of each focus are drawn in proportion to these weights; a focus that is not listed has the weight 1.
-FOCUS_WEIGHTS = {"none": 40, "snapshots": 10, "clones": 10}
+FOCUS_WEIGHTS = {"none": 40, "snapshots": 10, "clones": 10, "sector_writes": 4}
 # The simulator runs a batch in one process, whose CPU limit applies to all its seeds together.
 BATCH_SIZE = 10
 FAILURE_PATTERN = re.compile(r"^seed (\d+) failed (\(.*?\): .*?)(?=^seed \d+ failed |^ +\d+ \S+$)", re.M | re.S)

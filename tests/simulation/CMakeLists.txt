@@ -56,7 +56,7 @@ else()
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
                 late_volumes declarations old_disks restored_hosts full_disks log_devices mistaken_removals connections
-                snapshots clones exclusive encryption)
+                snapshots clones exclusive encryption sector_writes)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   add_planted_bug_test(

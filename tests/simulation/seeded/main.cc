@@ -129,6 +129,7 @@ int main(int argument_count, char** arguments) {
                                                                {"clones", kClones},
                                                                {"exclusive", kExclusive},
                                                                {"encryption", kEncryption},
+                                                               {"sector_writes", kSectorWrites},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};

@@ -163,6 +163,14 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
       scenario.has_rollbacks = random.draw_bool(0.5);
       if (scenario.has_rollbacks) scenario.pools[0].capacity_bytes += kSecondVolumeBytes;
       return;
+    case Focus::kSectorWrites: {
+      using enum Focus;
+      scenario.has_sector_writes = true;
+      return apply_focus(scenario,
+                         draw_value(random, {kNone, kNone, kNone, kConnections, kFailedWrites, kContention,
+                                             kSingleFailures, kSnapshots, kClones, kEncryption}),
+                         random);
+    }
     case Focus::kEncryption:
       apply_focus(scenario, Focus::kSnapshots, random);
       for (PoolOptions& pool : scenario.pools) pool.is_encrypted = true;

@@ -51,6 +51,7 @@ enum class Focus {
   kSnapshots,       // Snapshots of two volumes are created, read and deleted, in a scenario of another focus.
   kExclusive,       // Gateways compete for an exclusive volume, in a scenario of another focus.
   kEncryption,      // As kSnapshots, in encrypted pools.
+  kSectorWrites,    // Most writes are single sectors of one block, in a scenario of another focus.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.
@@ -111,6 +112,7 @@ struct Scenario {
   // With any of these, the first pool has a second volume.
   size_t clone_count = 0;
   bool has_foreign_clone = false;  // The last clone is in the second pool.
+  bool has_sector_writes = false;
   bool has_snapshots = false;
   bool has_rollbacks = false;  // Of a further volume in that pool.
   bool has_exclusive_volume = false;

@@ -156,7 +156,10 @@ TenantRequest Workload::draw_request(bool is_write) {
   }
 
   TenantRequest request = TenantRequest::cover_blocks(type, blocks);
-  if (random_.draw_bool(partial_probability_)) {
+  if (context_.scenario.has_sector_writes && type == Type::kWrite && random_.draw_bool(0.8)) {
+    request.first_sector = hot_ranges_.front().begin * kSectorsPerBlock + random_.draw_below(kSectorsPerBlock);
+    request.sector_count = 1;
+  } else if (random_.draw_bool(partial_probability_)) {
     const uint64_t head_count = random_.draw_below(kSectorsPerBlock);
     request.first_sector += head_count;
     request.sector_count -= head_count;

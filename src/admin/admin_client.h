@@ -203,7 +203,7 @@ class AdminClient {
   // Removes no server if one of them is refused.
   Task<Status> remove_servers(std::vector<std::string> server_names);
   // Removes those of `servers` that do not answer, and to which neither the directory nor a pool refers. Returns them.
-  // Fails with kUnavailable, and removes none, while a pool has no manager or is unavailable.
+  // Fails with kUnavailable, and removes none, while a pool has no manager, is unavailable or may be unregistered.
   Task<Result<std::vector<proto::ServerRef>>> remove_unused_servers(std::vector<proto::ServerRef> servers);
   // As remove_servers(), for every identity of a group too. Returns the names.
   Task<Result<std::vector<std::string>>> remove_selection(ServerSelection selection);

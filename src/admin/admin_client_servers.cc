@@ -277,18 +277,20 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::remove_unused_servers(s
   for (const proto::PoolStatus& pool : *pools) {
     if (!pool.is_confirmed() || pool.state() == proto::POOL_STATE_UNAVAILABLE)
       co_return absl::UnavailableError(fmt::format("pool '{}' has no manager or is unavailable", pool.name()));
-    // No config names a replaced server that may have the only intact copy of a block.
+    // The remedy in a reason may be the restart of a server.
     for (const std::string& reason : pool.reasons()) {
       const std::set<std::string> words = absl::StrSplit(reason, absl::ByAnyChar(" ,;:()"));
       std::erase_if(servers, [&](const proto::ServerRef& server) { return words.contains(server.name()); });
     }
   }
-  if (!servers.empty()) servers = co_await resolver_.select_unused_servers(std::move(servers));
+  if (servers.empty()) co_return servers;
+  Result<std::vector<proto::ServerRef>> unused = co_await resolver_.select_unused_servers(std::move(servers));
+  FEDPOOL_CO_RETURN_IF_ERROR(unused.status());
   std::vector<ServerId> server_ids;
-  server_ids.reserve(servers.size());
-  for (const proto::ServerRef& server : servers) server_ids.push_back(get_server_id(server));
+  server_ids.reserve(unused->size());
+  for (const proto::ServerRef& server : *unused) server_ids.push_back(get_server_id(server));
   if (!server_ids.empty()) FEDPOOL_CO_RETURN_IF_ERROR(co_await fleet_.remove_servers(std::move(server_ids)));
-  co_return servers;
+  co_return unused;
 }
 
 Task<Status> AdminClient::remove_servers(std::vector<std::string> server_names) {

@@ -186,8 +186,11 @@ Task<bool> ServerResolver::is_referenced(proto::ServerRef server) {
   co_return !(co_await find_referenced_identities(format_server_id(server), {})).empty();
 }
 
-Task<ServerList> ServerResolver::select_unused_servers(ServerList servers) {
-  const ServerList references = co_await find_referenced_identities("", servers);
+Task<Result<ServerList>> ServerResolver::select_unused_servers(ServerList servers) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await directory_.check_complete_listing());
+  Status lookup_status;
+  const ServerList references = co_await find_referenced_identities("", servers, &lookup_status);
+  FEDPOOL_CO_RETURN_IF_ERROR(lookup_status);
   ServerList unused;
   for (const auto& [server, is_running] : co_await probe_identities(std::move(servers))) {
     if (!is_running && std::ranges::count(references, server.server_id(), &proto::ServerRef::server_id) == 0)
@@ -233,7 +236,11 @@ Task<bool> ServerResolver::probe_server(proto::ServerRef server) {
 }
 
 Task<std::vector<proto::ServerRef>> ServerResolver::find_referenced_identities(std::string server_name,
-                                                                               ServerList known_servers) {
+                                                                               ServerList known_servers, Status* lookup_status) {
+  const auto check_lookup = [&](const Status& status) {
+    if (lookup_status != nullptr) lookup_status->Update(status);
+    return status.ok();
+  };
   ServerList references;
   std::set<std::string> serialized_references;
   const auto add_references = [&](const auto& servers) {
@@ -247,11 +254,12 @@ Task<std::vector<proto::ServerRef>> ServerResolver::find_referenced_identities(s
   const auto add_voters = [&](consensus::GroupId group_id, const auto& voters) {
     std::ranges::copy(voters, std::back_inserter(voters_by_group[group_id]));
   };
-  if (const auto record = co_await fleet_.get_cluster_record(); record.ok()) {
+  if (const auto record = co_await fleet_.get_cluster_record(); check_lookup(record.status())) {
     add_voters(directory::get_directory_group_id(record->cluster()), record->cluster().directory_voters());
   }
   std::vector<std::string> pool_names;
-  const auto pools = co_await directory_.list_pools(/*accepts_partial_list=*/true);
+  const auto pools = co_await directory_.list_pools(/*accepts_partial_list=*/lookup_status == nullptr);
+  check_lookup(pools.status());
   for (const proto::PoolRef& pool : pools.value_or(std::vector<proto::PoolRef>())) {
     pool_names.push_back(pool.name());
     add_voters(consensus::GroupId{pool.pool_id()}, pool.voters());
@@ -259,10 +267,10 @@ Task<std::vector<proto::ServerRef>> ServerResolver::find_referenced_identities(s
   co_await run_paced_queries(runtime_, pool_names.size(), kLayoutWindowSize, [&](size_t index) -> Task<> {
     const Result<proto::PoolLayout> layout = co_await directory_.fetch_layout(pool_names[index]);
     // A removal is the remedy for an unavailable pool or directory, so it must not depend on them.
-    if (!layout.ok()) co_return;
+    if (!check_lookup(layout.status())) co_return;
     add_voters(consensus::GroupId{layout->pool_id()}, layout->voters());
     for (const proto::ShardConfig& shard : layout->shards()) {
-      for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys()}) {
+      for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys(), &shard.salvage_sources()}) {
         add_references(*members | std::views::transform(&proto::ShardMember::server));
       }
     }

@@ -42,8 +42,8 @@ class ServerResolver {
   Task<Result<std::set<ServerId>>> find_removable_identities(std::string server_name);
   // Returns whether the directory or a reachable pool refers to this identity.
   Task<bool> is_referenced(proto::ServerRef server);
-  // Returns those of `servers` that neither answer nor are referenced in that sense.
-  Task<std::vector<proto::ServerRef>> select_unused_servers(std::vector<proto::ServerRef> servers);
+  // Returns those of `servers` that neither answer nor are referenced. Fails unless every pool's references are known.
+  Task<Result<std::vector<proto::ServerRef>>> select_unused_servers(std::vector<proto::ServerRef> servers);
   // A server whose disk is stalled can release nothing, and counts as drained once no shard has a replica on it.
   Task<Result<proto::GetDrainStatusRequest::Response>> get_drain_status(proto::ServerRef server);
 
@@ -62,9 +62,10 @@ class ServerResolver {
   // Fails if the other servers keep reporting this identity as alive.
   Task<Status> wait_for_silence(proto::ServerRef server);
   // Returns the references of the directory and the pools to the identities with this name, which gossip may not know,
-  // and to `known_servers`. A clone gives one identity several names.
+  // and to `known_servers`. A clone gives one identity several names. Skips the lookups that fail, and stores the first
+  // error in `*lookup_status` unless that is null.
   Task<std::vector<proto::ServerRef>> find_referenced_identities(std::string server_name,
-                                                                 std::vector<proto::ServerRef> known_servers);
+                                                                 std::vector<proto::ServerRef> known_servers, Status* lookup_status = nullptr);
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;

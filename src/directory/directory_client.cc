@@ -455,6 +455,12 @@ Task<Result<std::vector<std::string>>> DirectoryClient::list_pool_names() {
   co_return names;
 }
 
+Task<Status> DirectoryClient::check_complete_listing() {
+  const auto page = co_await implementation_->call_leader(proto::ListDirectoryRequest(), kLeaderTimeout);
+  if (!page.ok() || !page->may_lack_pools()) co_return page.status();
+  co_return absl::UnavailableError("the directory was rebuilt, and a silent server may hold a pool that it lacks");
+}
+
 Task<Result<proto::PoolRef>> DirectoryClient::find_pool(std::string pool_name) {
   co_return get_pool(co_await implementation_->find_pool(pool_name, kLeaderTimeout), pool_name);
 }

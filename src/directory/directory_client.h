@@ -62,6 +62,8 @@ class DirectoryClient {
   Task<Result<std::vector<proto::PoolRef>>> list_pools(bool accepts_partial_list = false,
                                                        Duration silence_timeout = kLeaderTimeout);
   Task<Result<std::vector<std::string>>> list_pool_names();
+  // Fails with kUnavailable without a leader, and while a pool may not have registered since a loss of the directory.
+  Task<Status> check_complete_listing();
   // kNotFound is never stale.
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
 

@@ -95,6 +95,22 @@ TEST_F(LostDirectory, KeepsTheNameOfAPoolWhoseServersAreSilent) {
   EXPECT_OK(create_pool("other"));
 }
 
+TEST_F(LostDirectory, PostponesTheAutomaticRemovalOfTheServersOfAnUnregisteredPool) {
+  remove_directory_voters();
+  pause_pool();
+  cluster.advance_time(30s);
+  ASSERT_OK(recover_directory());
+  cluster.advance_time(30s);
+  std::vector<proto::ServerRef> candidates;
+  for (SimulatedServer* server : paused_servers) candidates.push_back(server->get_instance()->get_ref());
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().remove_unused_servers(candidates)).status(),
+              has_error(StatusCode::kUnavailable, "rebuilt"));
+  for (SimulatedServer* server : paused_servers) server->resume();
+  cluster.advance_time(1min);
+  cluster.add_gateway();
+  EXPECT_EQ(cluster.read_block(pool_id, 0, 1).value_or(Block()), make_block(7));
+}
+
 // The silent server keeps the new directory from learning every name.
 TEST_F(LostDirectory, ListsNoDeletedPoolForAMemberThatHasMissedTheDeletion) {
   SimulatedServer& unrelated_server = cluster.add_server("rack-0");

@@ -67,6 +67,26 @@ TEST_F(LostBlock, DrainEndsAndTheStatusNamesTheVolumeAndTheOffset) {
       cluster.wait_until([&] { return cluster.is_pool_converged(pool_id) && ledger.get_grants().empty(); }, 1min));
 }
 
+// After the overwrite, only the snapshot needs the block, and no reason in the pool's status names the server.
+TEST_F(LostBlock, AutomaticRemovalKeepsASalvageSource) {
+  create_pool(2);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().create_snapshots({{"db", "disk", "", "old"}}, false)));
+  const auto copies = find_copies();
+  copies.at(0).first->get_device().corrupt_bytes(copies.at(0).second, 1);
+  const proto::ServerRef source = copies.at(1).first->get_instance()->get_ref();
+  copies.at(1).first->crash();
+  const auto has_salvage_source = [&] {
+    const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+    return std::ranges::any_of(layout.shards(), &proto::ShardConfig::salvage_sources_size);
+  };
+  ASSERT_TRUE(cluster.wait_until(has_salvage_source, 5min, 1s));
+  ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(3)));
+  cluster.add_server(source.rack());  // Replaces `source` as a voter.
+  cluster.advance_time(10min);
+  ASSERT_TRUE(has_salvage_source());
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().remove_unused_servers({source})).value(), testing::IsEmpty());
+}
+
 TEST_F(LostBlock, DamageToTheLastWriteBeforeAPowerLossIsNoRollback) {
   create_pool(1);
   ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(3)));

@@ -236,7 +236,8 @@ Task<bool> ServerResolver::probe_server(proto::ServerRef server) {
 }
 
 Task<std::vector<proto::ServerRef>> ServerResolver::find_referenced_identities(std::string server_name,
-                                                                               ServerList known_servers, Status* lookup_status) {
+                                                                               ServerList known_servers,
+                                                                               Status* lookup_status) {
   const auto check_lookup = [&](const Status& status) {
     if (lookup_status != nullptr) lookup_status->Update(status);
     return status.ok();
@@ -270,7 +271,8 @@ Task<std::vector<proto::ServerRef>> ServerResolver::find_referenced_identities(s
     if (!check_lookup(layout.status())) co_return;
     add_voters(consensus::GroupId{layout->pool_id()}, layout->voters());
     for (const proto::ShardConfig& shard : layout->shards()) {
-      for (const auto* members : {&shard.replicas(), &shard.next_replicas(), &shard.standbys(), &shard.salvage_sources()}) {
+      for (const auto* members :
+           {&shard.replicas(), &shard.next_replicas(), &shard.standbys(), &shard.salvage_sources()}) {
         add_references(*members | std::views::transform(&proto::ShardMember::server));
       }
     }

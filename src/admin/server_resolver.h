@@ -65,7 +65,8 @@ class ServerResolver {
   // and to `known_servers`. A clone gives one identity several names. Skips the lookups that fail, and stores the first
   // error in `*lookup_status` unless that is null.
   Task<std::vector<proto::ServerRef>> find_referenced_identities(std::string server_name,
-                                                                 std::vector<proto::ServerRef> known_servers, Status* lookup_status = nullptr);
+                                                                 std::vector<proto::ServerRef> known_servers,
+                                                                 Status* lookup_status = nullptr);
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;

@@ -56,7 +56,7 @@ else()
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
                 late_volumes declarations old_disks restored_hosts full_disks log_devices mistaken_removals connections
-                snapshots clones exclusive encryption)
+                snapshots clones exclusive encryption sector_writes)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
   add_planted_bug_test(
@@ -94,6 +94,7 @@ else()
       watermark_passes_queue)
   list(TRANSFORM SNAPSHOT_BUGS PREPEND snapshot.)
   add_planted_bug_test(snapshots "" ${SNAPSHOT_BUGS})
+  add_planted_bug_test(snapshots "not linearizable" rollback.admit_tenants rollback.skip_trimmed_blocks)
   set(CLONE_BUGS
       flatten_without_check partial_write_ignores_source preserve_hole_as_zeros report_hole_as_zeros rewrite_ignores_kind
       trim_ignores_kind trim_skips_unwritten)

@@ -8,6 +8,7 @@
 #include "base/quantity.h"
 #include "base/units.h"
 #include "pool/snapshots/clone_commands.h"
+#include "pool/snapshots/rollback_commands.h"
 #include "pool/state/retention.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/control_block.h"
@@ -57,6 +58,7 @@ Status make_hold_error(const ReplicatedState& state, const proto::VolumeLayout& 
 }
 
 Status add_snapshot(const ReplicatedState& state, VolumeSnapshot snapshot, proto::VolumeLayout& volume) {
+  FEDPOOL_RETURN_IF_ERROR(check_no_rollback(state.get_header().name(), volume));
   remove_pending_snapshot(state, volume);
   const std::string volume_name = format_volume_name(state, volume.name());
   if (std::ranges::count(volume.snapshots(), snapshot.name(), &VolumeSnapshot::name) > 0)
@@ -76,6 +78,15 @@ Status add_snapshot(const ReplicatedState& state, VolumeSnapshot snapshot, proto
 }
 
 }  // namespace
+
+proto::SnapshotTask make_snapshot_task(const ReplicatedState& state, proto::SnapshotTask::Kind kind) {
+  proto::SnapshotTask task;
+  task.set_pool_id(state.get_header().pool_id());
+  task.set_pool_name(state.get_header().name());
+  task.set_kind(kind);
+  task.set_revision(state.get_snapshot().revision());
+  return task;
+}
 
 Result<VolumeIds> resolve_targets(const ReplicatedState& state, proto::CreateSnapshotRequest& request) {
   if (request.targets().empty() || request.targets_size() > kMaxSnapshotTargetCount) {
@@ -189,8 +200,7 @@ Result<proto::PoolCommand> make_delete_command(const ReplicatedState& state,
     return absl::FailedPreconditionError(fmt::format(
         "snapshot {}@{} is being created; repeat the command once that has ended", volume_name, snapshot->name()));
   }
-  if (snapshot->is_held()) return make_hold_error(state, volume, *snapshot);
-  FEDPOOL_RETURN_IF_ERROR(check_no_clone(state, volume, snapshot->snapshot_id()));
+  FEDPOOL_RETURN_IF_ERROR(check_deletable(state, volume, *snapshot));
   add_event(command, "snapshot_deleted", fmt::format("deleted snapshot {}@{}", volume.name(), snapshot->name()));
   snapshots.erase(snapshot);
   volume.set_removal_revision(get_next_revision(state));
@@ -263,6 +273,13 @@ proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId v
   if (stored != nullptr && stored->cleaned_revision() < task_revision)
     (*command.add_volumes() = *stored).set_cleaned_revision(task_revision);
   return command;
+}
+
+Status check_deletable(const ReplicatedState& state, const proto::VolumeLayout& volume,
+                       const VolumeSnapshot& snapshot) {
+  if (snapshot.is_held()) return make_hold_error(state, volume, snapshot);
+  if (is_rollback_target(volume, snapshot.snapshot_id())) return check_no_rollback(state.get_header().name(), volume);
+  return check_no_clone(state, volume, snapshot.snapshot_id());
 }
 
 Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume) {

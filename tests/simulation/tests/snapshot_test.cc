@@ -42,6 +42,9 @@ std::vector<VolumeSnapshot> list_unexpired_snapshots(const proto::VolumeLayout& 
 
 class FakeRunner final : public pool::TaskRunner {
  public:
+  Task<Result<pool::ShardBytes>> measure_rollback(const proto::SnapshotTask& /*task*/) override {
+    co_return absl::UnimplementedError("the fake shards have no contents");
+  }
   FakeRunner(Runtime& runtime, FakeShards& shards, std::string name)
       : runtime_(runtime), shards_(shards), name_(std::move(name)) {}
 
@@ -635,7 +638,9 @@ TEST(SnapshotsThatARebuildLoses, AreCleanedAndTheirIdsAreNotReused) {
   cluster.advance_time(5s);
   for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->crash();
   cluster.advance_time(5s);
-  const uint64_t lost_id = test.create_snapshots({"a@2"}).value().snapshot_id();
+  ASSERT_THAT(test.create_snapshots({"a@2"}), has_error(StatusCode::kUnknown, "only 2 of 3 racks"));
+  ASSERT_THAT(test.list_snapshots("a"), ElementsAre("1", "2"));
+  const uint64_t lost_id = test.list_cuts().back().task.revision();
   std::vector<std::string> lost_names;
   for (SimulatedServer& server : cluster.get_servers()) {
     if (server.get_rack() == "rack-0") continue;
@@ -647,6 +652,9 @@ TEST(SnapshotsThatARebuildLoses, AreCleanedAndTheirIdsAreNotReused) {
   ASSERT_OK(remove_and_recover(cluster, lost_names));
   ASSERT_TRUE(test.wait_for_cleanup());
   EXPECT_THAT(test.list_snapshots("a"), ElementsAre("1"));
+  cluster.refresh_join_addresses();
+  for (const char* rack : {"rack-1", "rack-2"}) cluster.add_server(rack);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(test.pool_id); }, 2min));
   EXPECT_GT(test.create_snapshots({"a@2"}).value().snapshot_id(), lost_id);
 }
 

@@ -22,7 +22,7 @@ constexpr uint64_t kDescriptorBytes = 32;
 constexpr uint64_t kZeroingBytesPerStateByte = 256;
 // After requests of this total charge, the event loop sends their frames and handles its other input. The I/O threads
 // and the servers then work while the rest of a deep queue starts.
-constexpr uint64_t kStepBudgetBytes = 256 * kKiB;
+const uint64_t kStepBudgetBytes = getenv("STEP") ? atoi(getenv("STEP")) * 8 * kKiB : 256 * kKiB;
 
 bool is_transient(const Status& status) {
   return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) || absl::IsResourceExhausted(status) ||

@@ -36,7 +36,7 @@ class PollingPolicy {
       request_polling(now + kSerialPollDuration);
   }
   // Set while a saturating load passes through several threads, whose wake-ups would otherwise limit its rate.
-  void set_pipelined(bool is_pipelined) { is_pipelined_ = is_pipelined; }
+  void set_pipelined(bool is_pipelined) { is_pipelined_ = is_pipelined && !getenv("NOPOLL"); }
   // While a device has operations in flight, it sets the pace, and polling would only take CPU time.
   void set_device_busy(bool is_busy) { is_device_busy_ = is_busy; }
 

@@ -96,7 +96,7 @@ void StreamOffloader::finish_interval() {
   is_measuring_ = now < measurement_end_time_;
   if (!is_measuring_) policy_ = {};
   const bool should_offload =
-      FEDPOOL_TEST_SWITCH("random_offload") ? loop_.get_random().draw_bool(0.7) : policy_.should_offload();
+      FEDPOOL_TEST_SWITCH("random_offload") ? loop_.get_random().draw_bool(0.7) : getenv("FORCE") ? is_measuring_ : policy_.should_offload();
   loop_.get_polling_policy().set_pipelined(should_offload && is_measuring_);
   std::ranges::sort(active_streams_, std::greater(), &MeteredStream::interval_bytes);
   for (MeteredStream* stream : active_streams_) {

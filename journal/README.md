@@ -30,6 +30,11 @@ Read these first:
 | | [store-layout](store-layout.md) | Four disk layouts and their device cost |
 | | [store-cells](store-cells.md) | A write cost that does not depend on fill or age |
 | | [snapshots](snapshots.md) | Slots, cuts and the history task |
+| | [clones](clones.md) | Holes against zeros, flattening, and holds across pools |
+| | [rollback](rollback.md) | Closing a volume, and stopping a paused runner |
+| | [encryption](encryption.md) | The cipher, its cost, and the life of a key |
+| | [busy-links-and-repair-bursts](busy-links-and-repair-bursts.md) | Hedges after a reply; spreading the starts of repairs |
+| | [slow-hosts](slow-hosts.md) | Why a late host causes no moves |
 | | [snapshot-space](snapshot-space.md) | Allowances, the limit and expiry |
 | | [store-links](store-links.md) | Keeping a replaced block by reference |
 | | [log-device](log-device.md) | An optional second device for commits |
@@ -85,6 +90,8 @@ Read these first:
 | | [speed-prototypes](speed-prototypes.md) | Profiles, Vitastor, and prototypes of a faster data path; why not io_uring, UDP or leases |
 | | [speed-benchmark](speed-benchmark.md) | A cheap client, encrypted links and a measured roofline |
 | | [request-path](request-path.md) | The gateway's request path, and each step by itself |
+| | [server-path](server-path.md) | Where a server's time goes, and why it has one thread |
+| | [threads-per-volume](threads-per-volume.md) | I/O threads for small requests; polling within half of a host's processors |
 | | [tls-records](tls-records.md) | One record layer for all TLS streams |
 | | [event-loop](event-loop.md) | The event loop and peer links |
 | | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |
@@ -99,12 +106,16 @@ Read these first:
 | | [pool-listing](pool-listing.md) | Listing thousands of pools |
 | | [server-identity](server-identity.md) | Changed racks, duplicate names, and the state of a pool without a manager |
 | | [status-cache](status-cache.md) | One status for all HTTP requests; the dashboard in an outage |
+| | [tenant-access](tenant-access.md) | A socket and a token per pool |
+| | [retention](retention.md) | Restorable deletion without a wall clock |
+| | [unattended-operation](unattended-operation.md) | Automatic removal, churn, and durability at the customer's failure rate |
 | | [hosts](hosts.md) | One process per disk, and a grace period per host |
 | | [maintenance](maintenance.md) | Maintenance windows and faulty disks |
 | | [slo-evidence](slo-evidence.md) | SLO windows, gateway stalls, attachments and the pool count estimate |
 | | [least-privilege](least-privilege.md) | Gateway credentials, secret rotation, and clients that survive a gateway restart |
 | Verification | [simulation](simulation.md) | The seeded simulator and the bugs that it found |
 | | [judging-by-promises](judging-by-promises.md) | Checks without the product's quorum rules, and verdicts on the proofs |
+| | [seed-campaign](seed-campaign.md) | What the long run of seeds found |
 | | [slo-evaluation](slo-evaluation.md) | Incompressible data, full disks and aging by tenant requests |
 | | [one-test-harness](one-test-harness.md) | One fleet class; [what became of each script](deleted-reproduction-scripts.md) |
 | | [simulated-front-ends](simulated-front-ends.md) | NBD connections in the simulator |

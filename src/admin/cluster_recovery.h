@@ -6,8 +6,8 @@
 
 namespace fedpool::admin {
 
-// One run of `cluster recover`: inspects the fleet, and executes a confirmed plan. docs/internals/recovery.md has the
-// protocol. The references must outlive the object.
+// One run of `cluster recover`: inspects the fleet, and executes a confirmed plan. docs/internals/replication.md has
+// the protocol. The references must outlive the object.
 class ClusterRecovery {
  public:
   // A nonempty `pool_name` limits the plan to that pool and the directory.

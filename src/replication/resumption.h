@@ -1,6 +1,6 @@
 #pragma once
 
-// How a rebooted member resumes under its old config if no manager readmits it. See docs/internals/recovery.md.
+// How a rebooted member resumes under its old config if no manager readmits it. See docs/internals/replication.md.
 
 #include "replication/epoch.h"
 #include "replication/member.h"

@@ -51,7 +51,7 @@ MergedExtents merge_highest_versions(BlockRange blocks, const VersionReports& re
 // Returns the version that defines the contents of each block: the highest that is not void. A void version may hide
 // what its holder had before, so if the other reports could miss an acknowledged write, the void version is returned
 // instead. Unless it is then undecided or lost, it may have been acknowledged itself, and must be stored again.
-// `unreadable` will never supply the blocks. See docs/internals/failed-writes.md.
+// `unreadable` will never supply the blocks. See docs/internals/replication.md.
 MergedExtents resolve_versions(BlockRange blocks, const VersionReports& reports, const CommitState& commit_state,
                                const ShardQuorum& quorum, MemberSet current, MemberSet unreadable = {});
 

@@ -9,7 +9,7 @@
 namespace fedpool::replication {
 
 // The blocks of one volume on one member, as if it had never received the aborted writes, nor the uncommitted ones from
-// version `first_skipped` on. An irreversible write stays visible. See docs/internals/failed-writes.md.
+// version `first_skipped` on. An irreversible write stays visible. See docs/internals/replication.md.
 //
 // The references must outlive the view and its tasks. The view itself need not outlive them.
 struct VolumeView {

@@ -7,7 +7,7 @@
 namespace fedpool::replication {
 
 // The sets of members that may be the only holders of an acknowledged write: the replicas, for a write from before the
-// last convergence, and each write quorum since. docs/internals/recovery.md derives the rules.
+// last convergence, and each write quorum since. docs/internals/replication.md derives the rules.
 class WriteHistory {
  public:
   // `quorum` must outlive this object.

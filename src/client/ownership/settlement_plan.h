@@ -1,6 +1,6 @@
 #pragma once
 
-// The decisions of a settlement, as functions without I/O, clock or state. docs/internals/failed-writes.md has the
+// The decisions of a settlement, as functions without I/O, clock or state. docs/internals/replication.md has the
 // rules.
 
 #include <optional>

@@ -2,7 +2,7 @@
 
 // Decides when a read must succeed, and when the cluster may need an operator. It judges by the placement of the
 // members and by what has really happened to their servers, and calls no quorum function of the product.
-// docs/internals/recovery.md proves each exception.
+// docs/internals/proofs.md proves each exception.
 
 #include "simulation/seeded/run_context.h"
 

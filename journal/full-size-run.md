@@ -108,11 +108,46 @@ Questions that one host cannot answer:
 2. Rehearsal, 30 machines with 4 cores: a tunnel has one thread, so do twice as many machines of half the size shorten its queue?
 3. Full size, with the changes for [slow hosts](slow-hosts.md): are untouched pools left alone, and how far is attainment from the echo's?
 
+The mass attachment is in [its entry](mass-attachment.md). The rehearsal had 45 machines and 1,800 servers. Its echo had a median of 3.2 ms, against 4 on 15 machines with 8 cores, and
+no untouched pool moved. So the full run used 450 machines with 4 cores, 40 servers and 2 gateways each: the same processors, and twice the tunnels.
+
+One run, at 49334a0, with 1,350 volumes in the 40 TB pool. **Attainment was 0.82 for bystanders and 0.71 for affected pools.** No request under load returned an error, no block was wrong, and
+untouched pools had 2 moves and 1 election. The load dropped 7,219 of 49 million requests at its limit of 1,024 in flight, and 8 prefills were repeated after errors.
+The machines changed together with the code, so the gain in attainment cannot be credited to the code. It is probably mostly the tunnels': the echo's median fell from 16 to 3.3 ms.
+
+| Phase | Limit | Half / 90% / last | Computing | Sending | Stolen | Waiting | Waiting for, and why the last were last |
+|---|---|---|---|---|---|---|---|
+| Join, until all are listed | 0.1 s | 16 s | 16% | 15% | 2% | 66% | Gossip and the operator's listings |
+| Create 4,000 pools | 9 s | 20 / 25 / 45 s | 20% | 17% | 2% | 60% | Creations in turn |
+| Create 6,069 volumes | 7 s | 43 / 49 / 51 s | 4% | 11% | 2% | 84% | The manager of the 40 TB pool: 27 volumes a second, up from 16 |
+| Attach, and write the working sets | 18 s | 34 / 43 / 56 s | 26% | 24% | 5% | 44% | The busiest machine was 9% idle. |
+| 325,000 requests a second | | 1% late | 23% | 31% | 2% | 45% | The tunnels of slow machines. The busiest was 12% idle. |
+| Repair 400 servers, by pool | 20 s of grace and 0.4 s of copying | 30 / 34 / 46 s | 27% | 33% | 3% | 38% | 19,904 moves, 90% of whose pools had started their last one after 31 s |
+| Cold start until a read, by volume | 17 s | 12 / 40 / 77 s | 29% | 25% | 6% | 39% | 176 handshakes a second per machine, and 3,351 elections |
+
+| Mean ms of a write | Gateway | Failover | Link | Server | Disk | Limit: echo and disk |
+|---|---|---|---|---|---|---|
+| Before the failure: typical | 0.01 | 0.02 | 4.4 | 0.27 | 0.91 | 4.2 |
+| Slowest 1% | 53 | 2.8 | 271 | 0.5 | 0.9 | Over 55 |
+| During the failure: typical | 0.02 | 0.05 | 5.1 | 0.29 | 1.0 | 4.3 |
+| Slowest 1% | 108 | 14 | 479 | 4.7 | 3.5 | Over 60 |
+
+| Window | Late requests: bystanders; affected pools | p99 of bystanders; of the echo |
+|---|---|---|
+| The five before the failure | 0.9% to 1.2%; 1.1% to 1.6% | 72 to 93 ms; 46 to 60 ms |
+| The failure itself | 1.4%; 2.0% | 110 ms; 60 ms |
+| The start of the moves | **9.4%; 16%** | **809 ms**; 85 ms |
+| The four after the repair | 0.4% to 0.8%; 0.9% to 1.5% | 55 to 66 ms; 33 to 43 ms |
+
+[Spreading the starts](busy-links-and-repair-bursts.md) was in this run and not in the rehearsal, whose worst window had 11% and 23%. It was not enough.
+
 ## What stands in the way
 
-1. **These machines cannot show the target.** A bare echo exceeded 50 ms in 25% of its requests and 100 ms in 8%; the target permits 1%. With 225 peers a tunnel combines fewer packets
-   (15,500 outer packets for 16,800 inner ones, against 13,300 for 15,500 with 15), and its median delay rose from 4 to 16 ms. Our packets cause that queue, so fewer would help: 11.7 per request, against 7.5.
-2. **A slow machine still causes moves,** 5,392 in pools that the failure did not touch, and delays the requests of other machines.
-3. **One manager creates 16 to 20 volumes a second** in a pool on 800 servers, ten times below the limit.
+1. **These machines cannot show the target.** The bare echo's p99 was 30 to 85 ms, and the pools' targets are 50 and 100 ms. A typical write is within 1.4 ms of the echo and the disk. Our p99 is
+   about 1.5 times the echo's. Half of the busy time is the tunnel's, and [tenant traffic](sparse-traffic.md) is near the packets that TCP needs.
+2. **A rack's moves start together.** 20,000 moves within about 10 s, each with fences, synchronizations and commits, make the one window in which the product, not the machine, misses. Nothing paces
+   the control traffic of all managers together. Starting a fifth as fast would prolong a real rack's repair, which takes half an hour, by under a minute; it is not built.
+3. **A cold start is limited by handshakes and elections on slow machines.** 90% of the volumes serve after 40 s, and the last after 77 s.
+4. **One manager creates 27 volumes a second** in a pool on 800 servers, seven times below the limit.
 
-Of the 580 datagrams a second that a machine sent under load, 400 were the echo probe's. We first took them for gossip.
+Of the 580 datagrams a second that a machine of the second run sent under load, 400 were the echo probe's. We first took them for gossip.

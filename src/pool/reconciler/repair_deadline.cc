@@ -25,11 +25,11 @@ constexpr Duration kMaintenanceCheckInterval = 2s;
 
 // Orders the pools whose grace periods end together. The last ones find room only on slow disks, so those should have
 // the least data per granted byte. The spread lets most pools see the awards of the others in their bids.
-Duration compute_bidding_delay(const ReplicatedState& state, const Observations& observations) {
+Duration compute_bidding_delay(const ReplicatedState& state, const Observations& observations, Duration spread) {
   const auto used_bytes = static_cast<double>(observations.used_bytes);
   const double used_fraction = std::min(1.0, used_bytes / static_cast<double>(state.get_target().capacity_bytes() + 1));
   return from_seconds(to_seconds(kEmptyPoolBiddingDelay) * (1 - used_fraction)) +
-         Duration(to_number(state.get_pool_id()) % kBiddingSpread.count());
+         Duration(to_number(state.get_pool_id()) % spread.count());
 }
 
 Duration compute_grace_period(const Silence& silence) {
@@ -49,7 +49,8 @@ TimePoint compute_repair_deadline(const Silence& silence, const SilentRole& role
   // After a stall or an overload, the answer may be queued just like the report.
   if (is_blocking || role.is_deciding_voter)
     delay = silence.is_partly_unobserved ? std::min(delay, kMinGracePeriod) : 0s;
-  if (!role.is_reported && !role.is_deciding_voter) delay = std::max(delay, silence.queueing_allowance);
+  if (!role.is_reported && !role.is_deciding_voter && silence.queueing_allowance > 0s)
+    delay = std::max(delay, silence.queueing_allowance + (is_blocking ? 0s : stagger));
   if (silence.is_announced && !role.is_standby) delay = std::max(delay, kRestartGracePeriod / (is_blocking ? 2 : 1));
   const bool is_needed = is_blocking || role.blocks_repair || role.is_standby;
   return std::max({silence.start_time + delay, role.is_reported ? TimePoint::min() : silence.startup_end_time,
@@ -74,9 +75,10 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
       if (is_replica) bytes += observations.shards[shard_index].used_bytes;
     }
   }
-  const Duration bidding_delay = compute_bidding_delay(state, observations);
   // The rarer heartbeats of a large fleet miss the growth of a queue, and some host of it is always overloaded.
   const Duration queueing_allowance = observations.fleet_size.scale_period(kMinGracePeriod) - kMinGracePeriod;
+  // A rack of a large fleet has tens of thousands of replicas, and their copying takes far longer than this spread.
+  const Duration bidding_delay = compute_bidding_delay(state, observations, kBiddingSpread + queueing_allowance);
   std::map<ServerId, Silence> silences;
   for (const auto& [server_id, bytes] : stored_bytes) {
     const MemberView& member = observations.members.at(server_id);
@@ -90,8 +92,7 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
         .stored_bytes = bytes,
         .outage_count = member.outage_count,
         .reboot_time = std::chrono::seconds(member.peer.server.reboot_time_s()),
-        .queueing_allowance =
-            member.peer.is_refusing || queueing_allowance == 0s ? 0s : queueing_allowance + bidding_delay,
+        .queueing_allowance = member.peer.is_refusing ? 0s : queueing_allowance,
         .bidding_delay = bidding_delay,
         .maintenance_check_time =
             member.is_in_maintenance ? observations.now + kMaintenanceCheckInterval : TimePoint::min()};

@@ -218,6 +218,18 @@ TEST(RepairDeadline, WidePoolStartsAboutAHundredShardsASecondUnlessWritesAreBloc
   }
 }
 
+TEST(RepairDeadline, QueueingAllowanceKeepsTheStartsApartUnlessWritesAreBlocked) {
+  const Silence silence{.queueing_allowance = 20s, .bidding_delay = 7s};
+  for (const bool is_standby : {false, true}) {
+    const TimePoint first_time = compute_repair_deadline(silence, {.is_standby = is_standby});
+    EXPECT_EQ(first_time, TimePoint(27s));
+    SilentRole role{.is_standby = is_standby, .shard_index = 1000};
+    EXPECT_GT(compute_repair_deadline(silence, role), first_time + 9s);
+    role.blocks_writes = true;
+    EXPECT_EQ(compute_repair_deadline(silence, role), TimePoint(20s));
+  }
+}
+
 TEST_F(Reconciler, ShardWithoutAWriteQuorumGetsNoGracePeriod) {
   set_silent(1, 0s);
   set_silent(4, 0s);

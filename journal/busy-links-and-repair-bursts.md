@@ -12,7 +12,7 @@ Seeds 200143 and 200160 were not.
 | Cause | Seeds | Missed | Remedy |
 |---|---|---|---|
 | Writes of 64 KiB on 250 Mbit/s. The link's backlog postponed and then forbade the hedges of their pieces, and a burst made the small writes behind it late too. | 200118, 200134, 200162, 200098 | 13 | The first table |
-| A slow disk's standby counted as saturated, and then had no space for hedges. Writes took up to 1.1 s. | 200083 | 1 | Held back; see below |
+| A slow disk's standby counted as saturated, and then had no space for hedges. Writes took up to 1.1 s. | 200083 | 1 | It may use its failover space |
 | A pool at 100% of its promise drifts above its rate, where it got no duplicates. | 200164 | 0, with 0.98% late | The first table |
 
 ## Each change by itself
@@ -75,7 +75,19 @@ Commit 09c83f13 has both with their tests. Each makes `write_overload_is_relieve
 random sequences, so it decides little, but each was slightly worse in every pair.
 
 - **The config in the notice** saves the first of the two fences after each config.
-- **A standby stands in for a slow disk** even if it is busy itself, and may use its failover space for that. In three random sequences of seed 200083, late requests fell from 82, 94 and 4 to 6, 8 and 4.
+- **A hedge goes to a busy standby** if the pending replica reports eight times its latency. With the next change, it left 4 to 8 late requests in seed 200083 instead of 8 to 19.
+
+## A slow disk's standby
+
+Hedges may fill half of the standby space, and the grants of the evacuation shrink that space just when it is needed. A write now counts as a failover, which may fill seven eighths,
+if a replica reports a latency of 50 ms. A report is at most 100 times the declared backlog and latency, so a stalling NVMe disk may stay below that.
+
+| Seed 200083, three random sequences | Missed | Late requests | Longest request |
+|---|---|---|---|
+| Before | 4, 1, 7 | 93, 100, 313 | 1.4, 1.3, 3.5 s |
+| After | 0, 0, 0 | 13, 19, 8 | 111, 103, 73 ms |
+
+With the other kept changes, seeds 200098, 200118, 200134, 200143, 200160, 200162 and 200164 miss nothing.
 
 ## What stands in the way
 

@@ -48,7 +48,7 @@ struct RequestHeader {
   static constexpr uint8_t kAboveBudget = 1;
   static constexpr uint8_t kReplicaSkipped = 2;  // To a standby: a replica will not receive this write.
   static constexpr uint8_t kQuorumMissed = 4;    // In a probe: a write is readable without a write quorum.
-  static constexpr uint8_t kFailover = 8;        // To a standby: a replica is unreachable, so the write depends on it.
+  static constexpr uint8_t kFailover = 8;        // To a standby: it stands in for an unreachable or slow replica.
   static constexpr uint8_t kPolled = 16;         // A hint: the gateway polls for the reply.
   static constexpr uint8_t kNoCopy = 32;         // The gateway knows that the member is in another rack.
   static constexpr uint8_t kAbortedWrites = 64;  // The owner's commit state has aborted writes.

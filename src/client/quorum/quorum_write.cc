@@ -200,7 +200,8 @@ void QuorumWrite::send_requests(MemberSet late) {
   const MemberSet replicas = ~route_.get_standbys();
   if ((replicas & (requests_.get_failed() | requests_.get_deferred())).any())
     flags |= replication::RequestHeader::kReplicaSkipped;
-  if ((replicas & (requests_.get_failed() | route_.find_unresponsive(kStallTime))).any())
+  // A slow disk needs the standby's space just as an absent one does, until its replica has moved.
+  if ((replicas & (requests_.get_failed() | route_.find_unresponsive(kStallTime) | route_.find_slow(kStallTime))).any())
     flags |= replication::RequestHeader::kFailover;
   FEDPOOL_COVER("client.standby_write");
   for (const size_t index : MemberIndices(standbys)) requests_.send_request(index, checksums_, data_);

@@ -14,6 +14,13 @@ Duration ShardRoute::get_longest_ping_age() const {
   return age;
 }
 
+MemberSet ShardRoute::find_slow(Duration latency) const {
+  MemberSet members;
+  for (size_t index = 0; index < channels_.size(); ++index)
+    members[index] = channels_[index]->get_expected_latency() >= latency;
+  return members;
+}
+
 MemberSet ShardRoute::find_overloaded() const {
   MemberSet members;
   for (size_t index = 0; index < channels_.size(); ++index) members[index] = channels_[index]->is_overloaded();

@@ -56,6 +56,8 @@ class ShardRoute : public replication::ShardQuorum {
   }
 
   [[nodiscard]] Duration get_longest_ping_age() const;
+  // Returns the members whose latest reply has reported an expected latency of at least `latency`.
+  [[nodiscard]] MemberSet find_slow(Duration latency) const;
   [[nodiscard]] MemberSet find_overloaded() const;
   [[nodiscard]] MemberSet find_congested() const;
   // As find_unresponsive(), without the members whose overload explains their silence.

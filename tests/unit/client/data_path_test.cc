@@ -257,6 +257,23 @@ TEST_F(DataPath, OnlyAnActiveVolumeRenewsItsEpochBeforeItsNextRequest) {
   EXPECT_EQ(count_fences_of_next_write(1min), 1);
 }
 
+// A hedge may take only half of the standby's space.
+TEST_F(DataPath, StandbyUsesItsFailoverSpaceForASlowDisk) {
+  declared_profile = {1000, 1e9, 1ms};
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  limit_standby_space(3, kMiB);
+  servers[0].device.get_options().min_latency = servers[0].device.get_options().max_latency = 300ms;
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  simulation.advance_time(1s);
+  for (uint64_t block = 0; block < 200; ++block) {
+    simulation.advance_time(10ms);
+    const TimePoint start_time = simulation.get_time();
+    ASSERT_OK(write_blocks(gateway, block, 1));
+    ASSERT_LT(simulation.get_time() - start_time, 10ms) << "block=" << block;
+  }
+}
+
 TEST_F(DataPath, WriteWithoutWriteQuorumFailsAndDoesNotBlockReads) {
   create_shard(3, 0);
   Gateway& gateway = add_gateway();

@@ -68,7 +68,7 @@ void ShardFixture::start_server(size_t index, std::optional<Incarnation> incarna
   Server::Instance& instance = server.instance.emplace();
   instance.incarnation = incarnation.value_or(simulation.get_random().draw_id<Incarnation>());
   instance.endpoint = make_endpoint(server.process);
-  instance.shaper = shaper::make_shaper(server.process, server.device, {100'000, 1e9, 200us});
+  instance.shaper = shaper::make_shaper(server.process, server.device, declared_profile);
   instance.shaper->set_share(kPoolId, {50'000, 10ms});
   instance.store = *simulation.run_task(store::open_store(server.process, instance.shaper->get_metered_device(), {}));
   instance.host = replication::make_replica_host(server.process, *instance.endpoint, *instance.store, *instance.store,

@@ -93,6 +93,7 @@ class ShardFixture : public testing::Test {
   simulation::Simulation simulation{1};
   proto::ShardConfig config;
   uint64_t device_bytes = 32 * kMiB;  // Of the servers of create_shard().
+  DeviceProfile declared_profile{100'000, 1e9, 200us};
   uint64_t target_iops = 10'000;
   Status layout_status;   // An error replaces the answers to layout requests.
   VolumeId volume_id{1};  // Of the next gateway.

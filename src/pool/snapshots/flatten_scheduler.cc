@@ -33,9 +33,11 @@ void FlattenScheduler::maybe_start_task(const proto::VolumeLayout& volume) {
     tasks_.spawn(flatten_volume(volume_id));
 }
 
-std::string FlattenScheduler::get_data_loss(VolumeId volume_id) const {
+std::string FlattenScheduler::report_data_loss(VolumeId volume_id) {
   const auto result = results_.find(volume_id);
-  return result != results_.end() && absl::IsDataLoss(result->second) ? get_message(result->second) : "";
+  if (result == results_.end() || !absl::IsDataLoss(result->second)) return "";
+  data_loss_reported_.notify_all();
+  return get_message(result->second);
 }
 
 bool FlattenScheduler::is_task_due(VolumeId volume_id) const {
@@ -54,8 +56,8 @@ Task<> FlattenScheduler::flatten_volume(VolumeId volume_id) {
     results_[volume_id] = status;
     log_warning("pool {}: cannot flatten volume_id={}: {}", context_.state.get_header().name(), to_number(volume_id),
                 get_message(status));
-    co_await sleep_for(runtime,
-                       runtime.get_random().add_jitter(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count)));
+    co_await data_loss_reported_.wait_for(
+        runtime.get_random().add_jitter(compute_backoff(kMinRetryDelay, kMaxRetryDelay, failure_count)));
     results_[volume_id] = absl::OkStatus();
   }
   results_.erase(volume_id);

@@ -16,8 +16,9 @@ class FlattenScheduler {
 
   // Does nothing unless the volume is a FLATTENING clone without a task.
   void maybe_start_task(const proto::VolumeLayout& volume);
-  // See proto::FlattenVolumeRequest::Response.
-  [[nodiscard]] std::string get_data_loss(VolumeId volume_id) const;
+  // See proto::FlattenVolumeRequest::Response. A nonempty result starts the next attempt, so that a later command does
+  // not report a block that has been repaired since.
+  [[nodiscard]] std::string report_data_loss(VolumeId volume_id);
 
  private:
   Task<> resume_tasks();
@@ -31,6 +32,7 @@ class FlattenScheduler {
   std::map<VolumeId, Status> results_;
   size_t task_count_ = 0;
   Condition task_ended_{context_.server.runtime};
+  Condition data_loss_reported_{context_.server.runtime};
   TaskScope tasks_;
 };
 

@@ -264,7 +264,7 @@ ResponseTask<proto::FlattenVolumeRequest> SnapshotManager::handle_request(proto:
   proto::FlattenVolumeRequest::Response response;
   response.set_warning(*confirmation);
   if (const proto::VolumeLayout* volume = context_.state.find_volume(request.name()))
-    response.set_data_loss(flatten_scheduler_.get_data_loss(VolumeId{volume->volume_id()}));
+    response.set_data_loss(flatten_scheduler_.report_data_loss(VolumeId{volume->volume_id()}));
   co_return response;
 }
 

@@ -390,13 +390,13 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
     if (volume.has_exclusive()) *volume_status.mutable_exclusive() = volume.exclusive();
     if (volume.has_rollback()) *volume_status.mutable_rollback() = volume.rollback();
     if (volume.has_source()) *volume_status.mutable_source() = volume.source();
-    if (is_source_lost(state, volume)) orphan_names.push_back(volume.name());
+    if (is_source_incomplete(state, volume)) orphan_names.push_back(volume.name());
     if (volume.has_retention()) *volume_status.mutable_retention() = volume.retention();
     status.set_snapshot_count(status.snapshot_count() + volume.snapshots_size());
   }
   if (!orphan_names.empty()) {
     status.add_warnings(
-        fmt::format("a recovery has expired the sources of these clones, so their unwritten blocks fail to read: {}; "
+        fmt::format("a recovery has damaged the sources of these clones, so unwritten blocks fail to read: {}; "
                     "restore them from a backup, or delete them",
                     format_name_list(orphan_names, kMaxListedNameCount)));
   }

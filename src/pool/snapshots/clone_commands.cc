@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/state/retention.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -37,18 +38,22 @@ const VolumeSnapshot* find_ready_snapshot(const proto::VolumeLayout* volume, uin
 struct SourceChain {
   int source_count = 0;
   bool is_lost = false;
+  bool is_damaged = false;
   const proto::VolumeLayout* foreign_clone = nullptr;  // The chain continues with its source in another pool.
 };
 
 SourceChain follow_sources(const ReplicatedState& state, const proto::VolumeLayout* volume, uint64_t snapshot_id) {
   int source_count = 0;
+  bool is_damaged = false;
   for (; is_source_needed(*volume, snapshot_id); ++source_count) {
-    if (volume->source().pool_id() != 0) return {.source_count = source_count, .foreign_clone = volume};
+    if (volume->source().pool_id() != 0)
+      return {.source_count = source_count, .is_damaged = is_damaged, .foreign_clone = volume};
     snapshot_id = volume->source().snapshot_id();
     volume = state.find_volume(VolumeId{volume->source().volume_id()});
     if (find_ready_snapshot(volume, snapshot_id) == nullptr) return {.source_count = source_count, .is_lost = true};
+    is_damaged |= !check_not_damaged(state, *volume, snapshot_id).ok();
   }
-  return {source_count};
+  return {.source_count = source_count, .is_damaged = is_damaged};
 }
 
 Status make_lost_source_error(const ReplicatedState& state, const proto::VolumeLayout& volume) {
@@ -66,8 +71,9 @@ Result<VolumeSource> make_local_source(const ReplicatedState& state, const std::
   }
   FEDPOOL_RETURN_IF_ERROR(check_not_retained(pool_name, *volume));
   FEDPOOL_RETURN_IF_ERROR(check_not_encrypted(pool_name, *volume, snapshot->name()));
+  FEDPOOL_RETURN_IF_ERROR(check_not_damaged(state, *volume, snapshot_id));
   const SourceChain chain = follow_sources(state, volume, snapshot_id);
-  if (chain.is_lost) return make_lost_source_error(state, *volume);
+  if (chain.is_lost || chain.is_damaged) return make_lost_source_error(state, *volume);
   if (chain.foreign_clone != nullptr) {
     return absl::FailedPreconditionError(fmt::format(
         "snapshot {0}/{1}@{2} needs a source in pool {3}; clone a snapshot that is taken after {0}/{1} is flattened",
@@ -145,6 +151,21 @@ Status check_no_clone(const ReplicatedState& state, const proto::VolumeLayout& v
 
 bool is_source_lost(const ReplicatedState& state, const proto::VolumeLayout& volume) {
   return follow_sources(state, &volume, kLiveSnapshotId).is_lost;
+}
+
+bool is_source_incomplete(const ReplicatedState& state, const proto::VolumeLayout& volume) {
+  const SourceChain chain = follow_sources(state, &volume, kLiveSnapshotId);
+  return chain.is_lost || chain.is_damaged;
+}
+
+Status check_not_damaged(const ReplicatedState& state, const proto::VolumeLayout& volume, uint64_t snapshot_id) {
+  const auto& shards = state.get_shards();
+  for (const uint32_t index : replication::list_volume_shards(volume)) {
+    if (std::cmp_greater_equal(index, shards.size()) || snapshot_id > shards[index].config().loss_revision()) continue;
+    return absl::FailedPreconditionError(fmt::format("a recovery has given up shard {} of snapshot_id={} of {}/{}",
+                                                     index, snapshot_id, state.get_header().name(), volume.name()));
+  }
+  return absl::OkStatus();
 }
 
 Status check_not_encrypted(const std::string& pool_name, const proto::VolumeLayout& volume,

@@ -32,6 +32,10 @@ Status check_no_clone(const ReplicatedState& state, const proto::VolumeLayout& v
 // Whether the live blocks of `volume` need a snapshot of this pool that has expired or is gone, directly or through
 // other clones.
 bool is_source_lost(const ReplicatedState& state, const proto::VolumeLayout& volume);
+// As is_source_lost(), but also true if one of those snapshots is damaged.
+bool is_source_incomplete(const ReplicatedState& state, const proto::VolumeLayout& volume);
+// Fails with kFailedPrecondition if a recovery has given up the snapshot's blocks in a shard, which fail their reads.
+Status check_not_damaged(const ReplicatedState& state, const proto::VolumeLayout& volume, uint64_t snapshot_id);
 
 // Fails with kFailedPrecondition if a clone would inherit ciphertext.
 Status check_not_encrypted(const std::string& pool_name, const proto::VolumeLayout& volume,

@@ -41,6 +41,7 @@ Status start_rollback(const ReplicatedState& state, const proto::RollBackVolumeR
     return absl::FailedPreconditionError(
         fmt::format("another command has rolled volume {}/{} back meanwhile", pool_name, volume.name()));
   }
+  FEDPOOL_RETURN_IF_ERROR(check_not_damaged(state, volume, request.snapshot_id()));
   const auto snapshot = std::ranges::find(volume.snapshots(), request.snapshot_id(), &VolumeSnapshot::snapshot_id);
   if (snapshot == volume.snapshots().end()) {
     return absl::NotFoundError(

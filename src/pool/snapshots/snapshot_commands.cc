@@ -246,8 +246,13 @@ proto::PoolCommand make_expiry_command(const ReplicatedState& state, VolumeId vo
 
 proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::set<uint32_t>& shard_indices) {
   proto::PoolCommand command;
+  const CloneSources sources = list_clone_sources(state);
   for (const proto::VolumeLayout& stored : state.get_snapshot().volumes()) {
-    if (!replication::has_unexpired_snapshot(stored) ||
+    const auto must_expire = [&](const VolumeSnapshot& snapshot) {
+      return snapshot.state() != VolumeSnapshot::EXPIRED &&
+             !sources.contains({VolumeId{stored.volume_id()}, snapshot.snapshot_id()});
+    };
+    if (std::ranges::none_of(stored.snapshots(), must_expire) ||
         std::ranges::none_of(replication::list_volume_shards(stored),
                              [&](uint32_t index) { return shard_indices.contains(index); })) {
       continue;
@@ -255,9 +260,9 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::se
     proto::VolumeLayout& volume = *command.add_volumes() = stored;
     remove_pending_snapshot(state, volume);
     for (VolumeSnapshot& snapshot : *volume.mutable_snapshots()) {
+      if (!must_expire(snapshot)) continue;
       snapshot.set_state(VolumeSnapshot::EXPIRED);
       snapshot.set_is_held(false);
-      snapshot.clear_foreign_clones();
     }
     volume.set_removal_revision(get_next_revision(state));
     add_event(command, "snapshot_expired",

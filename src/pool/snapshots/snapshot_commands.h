@@ -41,7 +41,8 @@ Result<proto::PoolCommand> make_hold_command(const ReplicatedState& state,
 proto::PoolCommand make_expiry_command(const ReplicatedState& state, VolumeId volume_id, uint64_t snapshot_id,
                                        std::string_view cause);
 // Expires every snapshot of the next volume that has one, and has blocks in one of the shards. Those may have lost
-// slot entries, and a read would then return the contents of a later snapshot.
+// slot entries, and a read would then return the contents of a later snapshot. The source of a clone stays, because the
+// clone needs its blocks in the other shards; see check_not_damaged().
 proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::set<uint32_t>& shard_indices);
 // Records the success of a CLEANUP task with `task_revision`.
 proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId volume_id, uint64_t task_revision);

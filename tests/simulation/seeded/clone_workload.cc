@@ -102,17 +102,23 @@ bool CloneWorkload::may_lack_source(SimulatedGateway& gateway, const CheckedVolu
   });
 }
 
-bool CloneWorkload::is_accepted_loss(const CheckedVolume& volume, const Status& status) const {
+bool CloneWorkload::is_accepted_loss(const CheckedVolume& volume, const Status& status,
+                                     std::optional<uint64_t> block) const {
   if (!context_.recovery_times.contains(pool_id_)) return false;
   if (!absl::IsDataLoss(status) && !absl::IsFailedPrecondition(status)) return false;
-  const auto& volumes = context_.control_plane.get_layouts().at(pool_id_).volumes();
+  const proto::PoolLayout& layout = context_.control_plane.get_layouts().at(pool_id_);
+  const auto& volumes = layout.volumes();
   return std::ranges::any_of(list_ancestors(volume), [&](const Clone* clone) {
     const auto source = std::ranges::find(volumes, clone->source->get_name(), &proto::VolumeLayout::name);
     const auto record =
         std::ranges::find(source->snapshots(), clone->snapshot_name.snapshot_name, &proto::VolumeSnapshot::name);
-    return (record == source->snapshots().end() || record->state() == proto::VolumeSnapshot::EXPIRED) &&
-           std::ranges::any_of(replication::list_volume_shards(*source),
-                               [&](uint32_t index) { return context_.permitted_losses.contains({pool_id_, index}); });
+    const auto is_given_up = [&](uint32_t index) {
+      return context_.permitted_losses.contains({pool_id_, index}) &&
+             (record == source->snapshots().end() || record->state() == proto::VolumeSnapshot::EXPIRED ||
+              record->snapshot_id() <= layout.shards(static_cast<int>(index)).loss_revision());
+    };
+    if (!block) return std::ranges::any_of(replication::list_volume_shards(*source), is_given_up);
+    return *block < clone->source->get_block_count() && is_given_up(clone->source->map_block(*block).shard_index);
   });
 }
 

@@ -18,9 +18,10 @@ class CloneWorkload {
   void attach_clones(SimulatedGateway& gateway);
   // Whether a read of `block` may need a shard of a source that `gateway` need not be able to read.
   [[nodiscard]] bool may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block) const;
-  // Whether `status` is due to a confirmed recovery that has expired a source of `volume`, after the destruction of
-  // disks that may have been a write quorum of one of that source's shards.
-  [[nodiscard]] bool is_accepted_loss(const CheckedVolume& volume, const Status& status) const;
+  // Whether `status` is due to a confirmed recovery that has given up a shard of a source of `volume`, after the
+  // destruction of disks that may have been its write quorum. With `block`, that shard must hold the block.
+  [[nodiscard]] bool is_accepted_loss(const CheckedVolume& volume, const Status& status,
+                                      std::optional<uint64_t> block = std::nullopt) const;
   [[nodiscard]] bool may_have_deleted(const std::string& snapshot_name) const;
   // Requires a healthy pool, and that the clones have no snapshots but the sources. Flattens the clones, and deletes
   // their sources. Returns false if a recovery has prevented that.

@@ -16,8 +16,9 @@ namespace {
 
 using Type = TenantRequest::Type;
 
-bool is_source_lost(const RunContext& context, const CheckedVolume& volume, const Status& status) {
-  return context.clones != nullptr && context.clones->is_accepted_loss(volume, status);
+bool is_source_lost(const RunContext& context, const CheckedVolume& volume, const Status& status,
+                    std::optional<uint64_t> block = std::nullopt) {
+  return context.clones != nullptr && context.clones->is_accepted_loss(volume, status, block);
 }
 
 void check_required_read(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
@@ -33,7 +34,7 @@ void check_required_read(RunContext& context, SimulatedGateway& gateway, Checked
   const Status status = context.cluster.run_task(
       volume.run_request(gateway, TenantRequest::cover_blocks(Type::kRead, {block, block + 1})));
   if (status.ok() && context.snapshots != nullptr) context.snapshots->check_required_read(gateway, volume, block);
-  if (status.ok() || is_source_lost(context, volume, status) || may_lack_source()) return;
+  if (status.ok() || is_source_lost(context, volume, status, block) || may_lack_source()) return;
   const auto& volumes = context.control_plane.get_layouts().at(pool_id).volumes();
   const VolumeId volume_id{std::ranges::find(volumes, volume.get_name(), &proto::VolumeLayout::name)->volume_id()};
   std::vector<const SimulatedServer*> damaged_servers = list_servers_with_lost_block(

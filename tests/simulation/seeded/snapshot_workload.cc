@@ -56,15 +56,19 @@ bool SnapshotWorkload::is_accepted_loss(const Target& target, const Status& stat
   if (context_.clones != nullptr && context_.clones->is_accepted_loss(target.workload->get_volume(), status))
     return true;
   if (!absl::IsNotFound(status) || !context_.recovery_times.contains(pool_id_)) return false;
-  const auto& volumes = context_.control_plane.get_layouts().at(pool_id_).volumes();
+  const proto::PoolLayout& layout = context_.control_plane.get_layouts().at(pool_id_);
+  const auto& volumes = layout.volumes();
   const auto volume = std::ranges::find(volumes, target.workload->get_volume().get_name(), &proto::VolumeLayout::name);
   if (volume == volumes.end()) return false;
   const auto record = std::ranges::find(volume->snapshots(), target.name, &proto::VolumeSnapshot::name);
   const auto may_have_lost_writes = [&](uint32_t index) {
-    return context_.permitted_losses.contains({pool_id_, index});
+    // The source of a clone does not expire, and only the shards that the recovery has given up refuse it.
+    return context_.permitted_losses.contains({pool_id_, index}) &&
+           (record == volume->snapshots().end() || record->state() == proto::VolumeSnapshot::EXPIRED ||
+            (context_.clones != nullptr &&
+             record->snapshot_id() <= layout.shards(static_cast<int>(index)).loss_revision()));
   };
-  return (record == volume->snapshots().end() || record->state() == proto::VolumeSnapshot::EXPIRED) &&
-         std::ranges::any_of(replication::list_volume_shards(*volume), may_have_lost_writes);
+  return std::ranges::any_of(replication::list_volume_shards(*volume), may_have_lost_writes);
 }
 
 Task<> SnapshotWorkload::run_operator() {

@@ -321,7 +321,7 @@ class ClonesWithOneCopy : public Clones {
   ClonesWithOneCopy() : Clones(1) {}
 };
 
-TEST_F(ClonesWithOneCopy, FailTheirReadsAfterARecoveryHasLostTheSource) {
+TEST_F(ClonesWithOneCopy, LoseOnlyTheSourceBlocksOfTheShardThatARecoveryGivesUp) {
   ASSERT_OK(create_clone("a"));
   // The readers now have the control blocks, without which they read the unchanged blocks.
   const auto snapshot = open_snapshot("image", "base");
@@ -342,12 +342,28 @@ TEST_F(ClonesWithOneCopy, FailTheirReadsAfterARecoveryHasLostTheSource) {
   EXPECT_THAT(cluster.run_task(clone.read(0, kBlockBytes)), is_lost);
   EXPECT_THAT(cluster.run_task(clone.write(0, Buffer::copy_from(Bytes(1, 2)), connection)), is_lost);
   EXPECT_FALSE(cluster.run_task(clone.get_allocation(0, kBlockBytes)).value().front().is_zero);
-  EXPECT_THAT(flatten_clone("a"), has_error(StatusCode::kFailedPrecondition, "a recovery has expired"));
+  EXPECT_THAT(create_clone("b"), has_error(StatusCode::kFailedPrecondition, "a recovery has given up"));
   EXPECT_THAT(cluster.get_pool_status(pool_id).warnings(), testing::Contains(testing::HasSubstr("fail to read: a")));
-
-  ASSERT_OK(cluster.run_task(admin.delete_volume("db", "image", /*is_forced=*/true)));
   EXPECT_THAT(cluster.run_task(cluster.add_gateway().read("db", "a", 0, kBlockBytes)), is_lost);
-  write_bytes("a", 0, kImageBytes, 3);
+  EXPECT_THAT(flatten_clone("a"), testing::Not(absl::OkStatus()));
+
+  // Once the lost blocks are overwritten, the clone has all others, and can become independent.
+  const client::VolumeMap map = *client::VolumeMap::create(layout.volumes(0));
+  size_t intact_data_count = 0;
+  for (uint64_t block = 0; block < kImageBytes / kBlockBytes; block += map.get_stripe_blocks()) {
+    const int index = static_cast<int>(map.map_stripe({block, block + 1}).shard_index);
+    if (layout.shards(index).replicas(0).server().name() == server.get_name()) {
+      write_bytes("a", block * kBlockBytes, map.get_stripe_blocks() * kBlockBytes, 3);
+    } else {
+      intact_data_count += block * kBlockBytes < kDataBytes;
+    }
+  }
+  ASSERT_GT(intact_data_count, 0);
+  const Result<Buffer> data = cluster.run_task(clone.read(0, kImageBytes));
+  ASSERT_OK(data);
+  EXPECT_TRUE(std::ranges::equal(*data, contents["a"]));
+  ASSERT_OK(flatten_clone("a"));
+  ASSERT_OK(cluster.run_task(admin.delete_volume("db", "image", /*is_forced=*/true)));
   expect_contents("a");
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "replication/volume_layout.h"
@@ -73,7 +75,7 @@ Task<> RollbackWorkload::run_reader(SimulatedGateway& gateway) {
   while (true) {
     co_await sleep_for(gateway.get_process(), 1ms);
     // The operator appends images meanwhile.
-    for (size_t index = 0, count = images_.size(); index < count; ++index) {
+    for (const size_t index : std::views::iota(size_t{0}, images_.size())) {
       if (images_[index].values.empty() && has_snapshot(images_[index]))
         (co_await read_image(gateway, images_[index])).IgnoreError();
     }

@@ -17,6 +17,7 @@ COMMAND_WEIGHTS = {"read": 45, "write": 47, "trim": 4, "zero": 4}
 FRONTIER_COMMAND_WEIGHTS = {"read": 40, "write": 15, "trim": 25, "zero": 20}
 BURST_COMMAND_WEIGHTS = {"read": 20, "write": 70, "trim": 5, "zero": 5}
 UNIFORM_COMMAND_WEIGHTS = {"read": 15, "write": 83, "trim": 1, "zero": 1}
+SCATTERED_COMMAND_WEIGHTS = {"read": 35, "status": 10, "write": 35, "trim": 12, "zero": 8}
 READ_COMMANDS = {"read", "status"}
 HOT_REGION_COUNT = 4
 FRONTIER_STEP_SECTORS = 16 * SECTORS_PER_BLOCK
@@ -40,6 +41,17 @@ def _draw_block_part(sector: int) -> range:
     if random.random() < 0.75:
         return range(first, first + SECTORS_PER_BLOCK)
     return range(*sorted(random.sample(range(first, first + SECTORS_PER_BLOCK + 1), 2)))
+
+
+def remove_overlapping_writes(batch: list[Request]) -> list[Request]:
+    requests, written_sectors = [], set()
+    for request in batch:
+        if request.command in READ_COMMANDS:
+            requests.append(request)
+        elif written_sectors.isdisjoint(request.sectors):
+            requests.append(request)
+            written_sectors.update(request.sectors)
+    return requests
 
 
 @dataclass(frozen=True)
@@ -113,14 +125,7 @@ class DisjointWorkload(SectorWorkload):
     """As a file system does, never sends concurrent writes to one sector."""
 
     def draw_batch(self) -> list[Request]:
-        requests, written_sectors = [], set()
-        for request in super().draw_batch():
-            if request.command in READ_COMMANDS:
-                requests.append(request)
-            elif written_sectors.isdisjoint(request.sectors):
-                requests.append(request)
-                written_sectors.update(request.sectors)
-        return requests
+        return remove_overlapping_writes(super().draw_batch())
 
 
 @dataclass(frozen=True)
@@ -135,6 +140,26 @@ class UniformWorkload(Workload):
             end = min(self.sector_count, SECTORS_PER_MIB) if random.random() < 0.2 else self.sector_count
             first = random.randrange(0, end, random.choices([length, SECTORS_PER_BLOCK, 1], [6, 3, 1])[0])
             requests.append(Request(self._draw_command(UNIFORM_COMMAND_WEIGHTS), range(end)[first : first + length]))
+        return requests
+
+
+@dataclass(frozen=True)
+class ScatteredWorkload(Workload):
+    """For a small volume with a short life: most requests are the first ones of their blocks."""
+
+    def draw_batch(self) -> list[Request]:
+        sectors = range(self.sector_count)
+        first = random.choice(sectors)
+        if random.random() < 0.3:
+            ranges = [sectors[start : start + 1] for start in sectors[first : first + 10]]
+            return [Request(self._draw_command(BURST_COMMAND_WEIGHTS), part) for part in ranges]
+        requests = []
+        for _ in range(random.randint(1, 4)):
+            # Half of the requests are in the first blocks, where the clients conflict.
+            first = random.choice(random.choice([sectors, sectors[: 8 * SECTORS_PER_BLOCK]]))
+            first -= random.choice([0, first % SECTORS_PER_BLOCK])
+            length = random.choices([1, 3, 8, 16, 29, 320], [20, 10, 40, 15, 13, 2])[0]
+            requests.append(Request(self._draw_command(SCATTERED_COMMAND_WEIGHTS), sectors[first : first + length]))
         return requests
 
 

@@ -1,0 +1,368 @@
+"""Clones, flattens, snapshots, rolls back, retains and deletes small volumes while clients write them.
+
+Each volume has a history. A snapshot is a read in it, a rollback is a write of the snapshot's contents, and the history
+of a clone starts with such a write. Sources are deleted whenever the cluster accepts that, so a missing hold makes a
+clone unreadable.
+"""
+
+import io
+import itertools
+import json
+import random
+import re
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+from harness.cli import Cli, CommandError, JsonObject
+from harness.waiting import wait_until
+from history.host_schedule import GATEWAYS, Schedule, run_thread
+from history.recorder import VHOST_SCHEME, RecordingClient
+from history.schedule import log_progress
+from history.workload import SECTORS_PER_MIB, Request, ScatteredWorkload, remove_overlapping_writes
+
+ROOT_MIB = 2
+MAX_VOLUME_COUNT = 5
+MAX_SNAPSHOT_COUNT = 3
+# A step outlasts a fault and the recovery from it.
+STEP_TIMEOUT_S = 240
+ABSENCE_PATTERN = "does not exist"
+HOLD_PATTERN = "is the source of"
+
+
+@dataclass(eq=False)
+class Snapshot:
+    name: str
+    values: list[int]
+
+
+@dataclass(eq=False)
+class Volume:
+    name: str
+    export_name: str
+    size_mib: int
+    history_path: Path
+    is_clone: bool
+    snapshots: list[Snapshot] = field(default_factory=list)
+    # False while a command may refuse its clients.
+    is_open: bool = False
+
+    @property
+    def key_id(self) -> str:
+        return self.export_name.rpartition("/")[2]
+
+    def append_record(self, kind: str, command: str, values: list[int], start_time: int, end_time: int) -> None:
+        record = {"client": "operator", "command": command, "kind": kind, "first_sector": 0, "values": values}
+        self.append_records([record | {"start_time": start_time, "end_time": end_time}])
+
+    def append_records(self, records: list[JsonObject]) -> None:
+        with self.history_path.open("ab", buffering=0) as output:
+            output.write("".join(f"{json.dumps(record)}\n" for record in records).encode())
+
+
+def record_requests(uri: str, batches: list[list[Request]]) -> tuple[list[JsonObject], str]:
+    """Send `batches` over one connection until one fails. Return the records, and the error if any."""
+    output = io.BytesIO()
+    client = RecordingClient(uri, uri, output)
+    errors = next(filter(None, map(client.run_requests, batches)), None)
+    return list(map(json.loads, output.getvalue().splitlines())), f"{errors} {client.last_error}" if errors else ""
+
+
+def find_restoration_time(records: list[JsonObject], old_values: list[int], restored_values: list[int]) -> int | None:
+    """Return the end of the first read of the whole volume that has seen a part of a rollback."""
+    for record in (record for record in records if record["kind"] == "read"):
+        sectors = zip(record["values"], old_values, restored_values, strict=False)
+        if any(value == restored_value != old_value for value, old_value, restored_value in sectors):
+            return int(record["end_time"])
+    return None
+
+
+class VolumeFamily:
+    """One thread runs the steps. A command is repeated until its result is known."""
+
+    def __init__(self, schedule: Schedule, prefix: str, marker_directory: Path, is_encrypted: bool) -> None:
+        """`marker_directory` has a file for each key that may be destroyed."""
+        self.volumes: list[Volume] = []
+        self.counts: Counter[str] = Counter()
+        self._schedule = schedule
+        self._fleet = schedule.fleet
+        self._names = (f"{prefix}n{index}" for index in itertools.count())
+        self._marker_directory = marker_directory
+        self._probe_lock = threading.Lock()
+        self.step_weights = {
+            self.create_snapshot: 5,
+            self.delete_snapshot: 2,
+            self.delete_volume: 2,
+            self.roll_back_volume: 3,
+            self.retain_volume: 2,
+            self.run_guest: 1,
+            self.grow_volume: 0.5,
+        } | ({} if is_encrypted else {self.clone_snapshot: 6, self.flatten_volume: 3})
+
+    def run_steps(self, stop_requested: threading.Event) -> None:
+        try:
+            while not stop_requested.is_set():
+                if len(self.volumes) < 2:
+                    self._create_root()
+                (step,) = random.choices(list(self.step_weights), list(self.step_weights.values()))
+                step(random.choice(self.volumes))
+                self._check_contents(random.choice(self.volumes))
+        except TimeoutError as error:
+            self._schedule.report_failure(f"{error}: {error.__cause__}")
+
+    def probe_volumes(self) -> None:
+        with self._probe_lock:
+            for volume in [volume for volume in self.volumes if volume.is_open]:
+                for snapshot in [None, *volume.snapshots]:
+                    try:
+                        self._read_and_compare(volume, snapshot)
+                    except CommandError as error:
+                        self._schedule.report_failure(str(error))
+
+    # Steps.
+
+    def create_snapshot(self, volume: Volume) -> None:
+        if len(volume.snapshots) >= MAX_SNAPSHOT_COUNT:
+            return
+        name = f"{volume.name}@{next(self._names)}"
+        with self._run_clients(volume):
+            start_time = time.monotonic_ns()
+            try:
+                self._try_command("snapshot", "create", name)
+            except CommandError:
+                return
+            end_time = time.monotonic_ns()
+        records = wait_until(lambda: self._read_export(name, volume.size_mib), f"a read of {name}", STEP_TIMEOUT_S)
+        volume.append_record("read", "snapshot", records[0]["values"], start_time, end_time)
+        volume.snapshots.append(Snapshot(name, records[0]["values"]))
+
+    def delete_snapshot(self, volume: Volume) -> None:
+        if not volume.snapshots:
+            return
+        with self._probe_lock:
+            snapshot = volume.snapshots.pop(random.randrange(len(volume.snapshots)))
+        with self._run_clients(random.choice(self.volumes)):
+            error = self._run_command("snapshot", "delete", snapshot.name, final=f"{HOLD_PATTERN}|{ABSENCE_PATTERN}")
+        if HOLD_PATTERN in error:
+            volume.snapshots.append(snapshot)
+
+    def clone_snapshot(self, volume: Volume) -> None:
+        if not volume.snapshots or len(self.volumes) >= MAX_VOLUME_COUNT:
+            return
+        snapshot = random.choice(volume.snapshots)
+        name = f"{random.choice(list(self._schedule.pools))}/{next(self._names)}"
+        size_mib = len(snapshot.values) // SECTORS_PER_MIB + (random.random() < 0.1)
+        with self._run_clients(volume):
+            arguments = ["volume", "clone", snapshot.name, name, f"--size={size_mib}MiB"]
+            if self._run_command(*arguments, final="ends a chain of|needs a source in pool"):
+                return
+        self.counts["clones across pools"] += name.partition("/")[0] != volume.name.partition("/")[0]
+        clone = self._add_volume(name, size_mib, is_clone=True)
+        clone.append_record("write", "clone", snapshot.values, 1, 2)
+        with self._run_clients(clone), self._run_clients(volume):
+            if random.random() < 0.3:
+                self.delete_snapshot(volume)
+        self._open_volume(clone)
+
+    def flatten_volume(self, volume: Volume) -> None:
+        if volume.is_clone:
+            with self._run_clients(volume):
+                self._run_command("volume", "flatten", volume.name, *["--wait"] * (random.random() < 0.5))
+
+    def grow_volume(self, volume: Volume) -> None:
+        if volume.size_mib == ROOT_MIB:
+            with self._run_clients(volume):
+                self._run_command("volume", "resize", volume.name, f"--size={ROOT_MIB + 1}MiB")
+            volume.size_mib += 1
+
+    def roll_back_volume(self, volume: Volume) -> None:
+        """A client tries to attach meanwhile. Once it has seen a restored block, every block must be restored."""
+        if not volume.snapshots:
+            return
+        snapshot = random.choice(volume.snapshots)
+        values = snapshot.values + [0] * (volume.size_mib * SECTORS_PER_MIB - len(snapshot.values))
+        self._close_volume(volume)
+        old_values = self._read_volume(volume)
+        failed_start_times: list[int] = []
+        records: list[JsonObject] = []
+
+        def attach_client(stop_requested: threading.Event) -> None:
+            read = [Request("read", range(len(values)))]
+            error = "no attempt"
+            stop_requested.wait(random.expovariate(5))
+            while error and not stop_requested.wait(0.005):
+                writes = [Request("write", range(first, first + 8)) for first in random.sample(range(0, 4096, 8), 4)]
+                new_records, error = record_requests(self._draw_uri(volume.export_name), [read, writes, read])
+                records.extend(new_records)
+
+        def try_rollback() -> tuple[int, str]:
+            start_time = time.monotonic_ns()
+            try:
+                # After a failure, only a success shows that no rollback is in progress.
+                final = None if failed_start_times else "is attached on"
+                return start_time, self._try_command("volume", "rollback", snapshot.name, final=final)
+            except CommandError as error:
+                failed_start_times.extend([start_time] * ("is attached on" not in str(error)))
+                raise
+
+        with run_thread(attach_client):
+            start_time, refusal = wait_until(try_rollback, f"the rollback to {snapshot.name}", STEP_TIMEOUT_S)
+            end_time = time.monotonic_ns()
+        volume.append_records(records)
+        for failed_start_time in failed_start_times:
+            volume.append_record("indeterminate_write", "rollback", values, failed_start_time, end_time)
+        if not failed_start_times:
+            end_time = min(end_time, find_restoration_time(records, old_values, values) or end_time)
+        if not refusal:
+            volume.append_record("write", "rollback", values, start_time, end_time)
+        self._open_volume(volume)
+
+    def retain_volume(self, volume: Volume) -> None:
+        self._close_volume(volume)
+        with self._run_clients(volume), volume.history_path.open("ab", buffering=0) as output:
+            client = RecordingClient(self._draw_uri(volume.export_name), "retained", output)
+            client.run_requests([Request("write", range(1))])
+            if not self._run_command("volume", "delete", volume.name, "--retain=1h", "--force", final=HOLD_PATTERN):
+                for command in random.sample(["read", "write"], 2):
+                    if not client.run_requests([Request(command, range(1))]):
+                        self._schedule.report_failure(f"a {command} succeeded while {volume.name} was retained")
+                time.sleep(random.expovariate(1))
+                self._run_command("volume", "restore", volume.name)
+            del client
+        self._open_volume(volume)
+
+    def delete_volume(self, volume: Volume) -> None:
+        if len(self.volumes) < 2:
+            return
+        self._close_volume(volume)
+        marker_path = self._marker_directory / volume.key_id
+        marker_path.touch()
+        with self._run_clients(random.choice([other for other in self.volumes if other is not volume])):
+            error = self._run_command(
+                "volume", "delete", volume.name, "--force", final=f"{HOLD_PATTERN}|{ABSENCE_PATTERN}"
+            )
+        if HOLD_PATTERN in error:
+            marker_path.unlink()
+            self._open_volume(volume)
+        else:
+            self.volumes.remove(volume)
+
+    def run_guest(self, volume: Volume) -> None:
+        """The gateway resends the writes of a guest, so that no other client may write meanwhile."""
+        gateway = self._fleet.nodes[GATEWAYS[1]]
+        path = self._fleet.directory / f"{next(self._names)}.sock"
+        flags = [volume.name, f"--vhost-user={path}", f"--state-dir={gateway.flags['state_dir']}"]
+        cli = self._fleet.get_cli(gateway.name)
+        self._run_command("volume", "attach", *flags, cli=cli)
+        workload = ScatteredWorkload(ROOT_MIB * SECTORS_PER_MIB, is_read_only=False, start_time_s=0)
+        batches = [remove_overlapping_writes(workload.draw_batch()) for _ in range(60)]
+        volume.append_records(record_requests(f"{VHOST_SCHEME}{path}", batches)[0])
+        self._run_command("volume", "detach", *flags, cli=cli, final="is not attached|no attachment")
+
+    # Volumes.
+
+    def _create_root(self) -> None:
+        name = f"{random.choice(list(self._schedule.pools))}/{next(self._names)}"
+        self._run_command("volume", "create", name, f"--size={ROOT_MIB}MiB")
+        volume = self._add_volume(name, ROOT_MIB, is_clone=False)
+        firsts = random.sample(range(0, ROOT_MIB * SECTORS_PER_MIB, 64), 48)
+        writes = [Request("write", range(first, first + random.choice([8, 61, 64]))) for first in firsts]
+        # Both gateways try to create the key.
+        with self._run_clients(volume):
+            volume.append_records(record_requests(self._draw_uri(volume.export_name), [writes])[0])
+        self._open_volume(volume)
+
+    def _add_volume(self, name: str, size_mib: int, is_clone: bool) -> Volume:
+        row = wait_until(lambda: self._fleet.cli.run_json("volume", "show", name), f"volume {name}", STEP_TIMEOUT_S)
+        self.volumes.append(
+            Volume(name, row["export"], size_mib, self._schedule.get_history_path(*name.split("/")), is_clone)
+        )
+        return self.volumes[-1]
+
+    def _open_volume(self, volume: Volume) -> None:
+        self._read_volume(volume)
+        volume.is_open = True
+
+    def _close_volume(self, volume: Volume) -> None:
+        with self._probe_lock:
+            volume.is_open = False
+
+    # Clients.
+
+    def _draw_uri(self, export_name: str) -> str:
+        return self._fleet.get_uri(export_name, random.choice(GATEWAYS))
+
+    @contextmanager
+    def _run_clients(self, volume: Volume) -> Iterator[None]:
+        def send_requests(gateway_name: str, stop_requested: threading.Event) -> None:
+            with volume.history_path.open("ab", buffering=0) as output:
+                client = RecordingClient(self._fleet.get_uri(volume.export_name, gateway_name), gateway_name, output)
+                workload = ScatteredWorkload(sector_count, is_read_only=False, start_time_s=0)
+                while not stop_requested.wait(0.1 if client.run_requests(workload.draw_batch()) else 0.005):
+                    pass
+
+        sector_count = volume.size_mib * SECTORS_PER_MIB
+        with ExitStack() as threads:
+            for gateway_name in random.choices(GATEWAYS, k=random.randint(1, 2)):
+                threads.enter_context(run_thread(partial(send_requests, gateway_name)))
+            time.sleep(random.uniform(0, 0.1))
+            yield
+            time.sleep(random.uniform(0, 0.1))
+
+    def _read_export(self, export_name: str, size_mib: int) -> list[JsonObject]:
+        """Return the read of the whole export, and queries of the block status."""
+        sectors = range(size_mib * SECTORS_PER_MIB)
+        queries = [Request("status", sectors[first:]) for first in random.sample(sectors, 8)]
+        records, error = record_requests(self._draw_uri(export_name), [[Request("read", sectors)], queries])
+        if error:
+            raise CommandError(f"{export_name} is unreadable: {error}")
+        return records
+
+    def _read_and_compare(self, volume: Volume, snapshot: Snapshot | None) -> list[int]:
+        if snapshot is None:
+            records = self._read_export(volume.export_name, volume.size_mib)
+            volume.append_records(records)
+            return list(records[0]["values"])
+        for record in self._read_export(snapshot.name, len(snapshot.values) // SECTORS_PER_MIB):
+            sectors = enumerate(record["values"], record["first_sector"])
+            if changes := [
+                (sector, snapshot.values[sector], new) for sector, new in sectors if snapshot.values[sector] != new
+            ]:
+                self._schedule.report_failure(f"{snapshot.name} has changed: (sector, old, new) {changes[:8]}")
+        self.counts["snapshot reads"] += 1
+        return snapshot.values
+
+    def _read_volume(self, volume: Volume, snapshot: Snapshot | None = None) -> list[int]:
+        return wait_until(lambda: self._read_and_compare(volume, snapshot), f"a read of {volume.name}", STEP_TIMEOUT_S)
+
+    def _check_contents(self, volume: Volume) -> None:
+        self._read_volume(volume, random.choice([None, *volume.snapshots]))
+
+    # Commands.
+
+    def _try_command(self, *arguments: str, final: str | None = None, cli: Cli | None = None) -> str:
+        """Return "" after a confirmed success, or an error that matches `final`. Otherwise raise CommandError."""
+        start_time = time.monotonic_ns()
+        result = (cli or self._fleet.cli).run_unchecked(*arguments)
+        is_confirmed = result.returncode == 0 and "warning" not in result.stderr.lower()
+        is_final = result.returncode != 0 and final and re.search(final, result.stderr)
+        outcome = "ok" if is_confirmed else "refused" if is_final else "failed"
+        self.counts[f"{arguments[0]} {arguments[1]} {outcome}"] += 1
+        log_progress(
+            f"    {' '.join(arguments)}: {outcome} {start_time}..{time.monotonic_ns()} {result.stderr.strip()}"
+        )
+        if outcome == "failed":
+            raise CommandError(f"{arguments} exited {result.returncode}: {result.stderr}")
+        return "" if is_confirmed else result.stderr
+
+    def _run_command(self, *arguments: str, final: str | None = None, cli: Cli | None = None) -> str:
+        """Repeat _try_command until it returns."""
+        (error,) = wait_until(
+            lambda: [self._try_command(*arguments, final=final, cli=cli)], " ".join(arguments), STEP_TIMEOUT_S
+        )
+        return error

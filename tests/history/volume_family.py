@@ -262,7 +262,7 @@ class VolumeFamily:
         workload = ScatteredWorkload(ROOT_MIB * SECTORS_PER_MIB, is_read_only=False, start_time_s=0)
         batches = [remove_overlapping_writes(workload.draw_batch()) for _ in range(60)]
         volume.append_records(record_requests(f"{VHOST_SCHEME}{path}", batches)[0])
-        self._run_command("volume", "detach", *flags, cli=cli, final="is not attached|no attachment")
+        self._run_command("volume", "detach", *flags, cli=cli, final="no volume is attached")
 
     # Volumes.
 

@@ -7,6 +7,7 @@ from collections import Counter
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from queue import Empty, SimpleQueue
 
 import pytest
 
@@ -22,7 +23,7 @@ from history.volume_family import VolumeFamily
 KEY_PROGRAM = Path(__file__).parents[2] / "packaging/fedpool-key-directory"
 FAMILY_COUNT = 4
 OTHER_POOL_NAME = "other"
-MANAGER_FAULTS = ["fail_managers_repeatedly", "isolate_manager_with_gateway"]
+MANAGER_FAULTS = ["fail_managers_during_copies", "isolate_manager_with_gateway"]
 
 
 @dataclass(frozen=True)
@@ -61,8 +62,9 @@ class VolumeSchedule(StoreSchedule):
         self.marker_directory = fleet.directory / "destroyable-keys"
         self.violation_path = fleet.directory / "wrongly-destroyed-keys"
         self.key_program = fleet.directory / "keys.sh"
+        self.copying_pools: SimpleQueue[str] = SimpleQueue()
         self.families = [
-            VolumeFamily(self, f"family{index}", self.marker_directory, topology.is_encrypted)
+            VolumeFamily(self, f"family{index}", self.marker_directory, topology.is_encrypted, self.copying_pools.put)
             for index in range(FAMILY_COUNT)
         ]
 
@@ -141,23 +143,27 @@ class VolumeSchedule(StoreSchedule):
 
     # Faults.
 
-    def draw_manager(self) -> str:
-        return wait_for_manager(self.fleet.cli, self.random.choice(list(self.pools)))
-
-    def fail_managers_repeatedly(self) -> None:
+    def fail_managers_during_copies(self) -> None:
         for _ in range(4):
-            name = self.draw_manager()
+            managers = {name: wait_for_manager(self.fleet.cli, name) for name in self.pools}
+            while not self.copying_pools.empty():
+                self.copying_pools.get()
+            pool_name = self.pool_name
+            with suppress(Empty):
+                pool_name = self.copying_pools.get(timeout=5)
+            self.sleep_up_to(0.3)
+            name = managers[pool_name]
             if self.random.random() < 0.5:
                 self.fleet.restart_processes(name)
             else:
                 self.fleet.pause_processes(name)
                 self.sleep_up_to(8)
                 self.fleet.resume_processes(name)
-            self.sleep_up_to(3)
 
     def isolate_manager_with_gateway(self) -> None:
         for _ in range(3):
-            with self.fleet.isolate_hosts(self.draw_manager(), self.random.choice(GATEWAYS)):
+            name = wait_for_manager(self.fleet.cli, self.random.choice(list(self.pools)))
+            with self.fleet.isolate_hosts(name, self.random.choice(GATEWAYS)):
                 self.sleep_up_to(8)
             self.sleep_up_to(3)
 

@@ -13,7 +13,7 @@ import re
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -47,10 +47,15 @@ class Volume:
     export_name: str
     size_mib: int
     history_path: Path
-    is_clone: bool
+    # Whether `volume flatten` is still to be run. Sometimes it is repeated.
+    needs_flatten: bool
     snapshots: list[Snapshot] = field(default_factory=list)
     # False while a command may refuse its clients.
     is_open: bool = False
+
+    @property
+    def pool_name(self) -> str:
+        return self.name.partition("/")[0]
 
     @property
     def key_id(self) -> str:
@@ -85,33 +90,45 @@ def find_restoration_time(records: list[JsonObject], old_values: list[int], rest
 class VolumeFamily:
     """One thread runs the steps. A command is repeated until its result is known."""
 
-    def __init__(self, schedule: Schedule, prefix: str, marker_directory: Path, is_encrypted: bool) -> None:
-        """`marker_directory` has a file for each key that may be destroyed."""
+    def __init__(
+        self,
+        schedule: Schedule,
+        prefix: str,
+        marker_directory: Path,
+        is_encrypted: bool,
+        report_copy: Callable[[str], None],
+    ) -> None:
+        """`marker_directory` has a file for each key that may be destroyed.
+
+        report_copy(pool_name) is called before each command that makes the manager of that pool copy blocks.
+        """
         self.volumes: list[Volume] = []
         self.counts: Counter[str] = Counter()
         self._schedule = schedule
         self._fleet = schedule.fleet
         self._names = (f"{prefix}n{index}" for index in itertools.count())
         self._marker_directory = marker_directory
+        self._report_copy = report_copy
+        self._min_volume_count = 3 if is_encrypted else 1
         self._probe_lock = threading.Lock()
         self.step_weights = {
-            self.create_snapshot: 5,
-            self.delete_snapshot: 2,
-            self.delete_volume: 2,
-            self.roll_back_volume: 3,
-            self.retain_volume: 2,
-            self.run_guest: 1,
+            self.check_contents: 5,
+            self.create_snapshot: 4,
+            self.delete_snapshot: 3,
+            self.delete_volume: 4,
+            self.roll_back_volume: 4,
+            self.retain_volume: 1,
+            self.run_guest: 0.7,
             self.grow_volume: 0.5,
-        } | ({} if is_encrypted else {self.clone_snapshot: 6, self.flatten_volume: 3})
+        } | ({} if is_encrypted else {self.clone_snapshot: 10, self.flatten_volume: 3})
 
     def run_steps(self, stop_requested: threading.Event) -> None:
         try:
             while not stop_requested.is_set():
-                if len(self.volumes) < 2:
+                if len(self.volumes) < self._min_volume_count:
                     self._create_root()
                 (step,) = random.choices(list(self.step_weights), list(self.step_weights.values()))
                 step(random.choice(self.volumes))
-                self._check_contents(random.choice(self.volumes))
         except TimeoutError as error:
             self._schedule.report_failure(f"{error}: {error.__cause__}")
 
@@ -125,6 +142,9 @@ class VolumeFamily:
                         self._schedule.report_failure(str(error))
 
     # Steps.
+
+    def check_contents(self, volume: Volume) -> None:
+        self._read_volume(volume, random.choice([None, *volume.snapshots]))
 
     def create_snapshot(self, volume: Volume) -> None:
         if len(volume.snapshots) >= MAX_SNAPSHOT_COUNT:
@@ -145,24 +165,28 @@ class VolumeFamily:
         if not volume.snapshots:
             return
         with self._probe_lock:
-            snapshot = volume.snapshots.pop(random.randrange(len(volume.snapshots)))
+            index = random.randrange(len(volume.snapshots))
+            snapshot = volume.snapshots.pop(index)
         with self._run_clients(random.choice(self.volumes)):
             error = self._run_command("snapshot", "delete", snapshot.name, final=f"{HOLD_PATTERN}|{ABSENCE_PATTERN}")
         if HOLD_PATTERN in error:
-            volume.snapshots.append(snapshot)
+            volume.snapshots.insert(index, snapshot)
 
     def clone_snapshot(self, volume: Volume) -> None:
         if not volume.snapshots or len(self.volumes) >= MAX_VOLUME_COUNT:
             return
         snapshot = random.choice(volume.snapshots)
-        name = f"{random.choice(list(self._schedule.pools))}/{next(self._names)}"
+        pool_name = random.choice(list(self._schedule.pools))
+        name = f"{pool_name}/{next(self._names)}"
         size_mib = len(snapshot.values) // SECTORS_PER_MIB + (random.random() < 0.1)
         with self._run_clients(volume):
+            if pool_name != volume.pool_name:
+                self._report_copy(random.choice([pool_name, volume.pool_name]))
             arguments = ["volume", "clone", snapshot.name, name, f"--size={size_mib}MiB"]
             if self._run_command(*arguments, final="ends a chain of|needs a source in pool"):
                 return
-        self.counts["clones across pools"] += name.partition("/")[0] != volume.name.partition("/")[0]
-        clone = self._add_volume(name, size_mib, is_clone=True)
+        self.counts["clones across pools"] += pool_name != volume.pool_name
+        clone = self._add_volume(name, size_mib, needs_flatten=True)
         clone.append_record("write", "clone", snapshot.values, 1, 2)
         with self._run_clients(clone), self._run_clients(volume):
             if random.random() < 0.3:
@@ -170,8 +194,10 @@ class VolumeFamily:
         self._open_volume(clone)
 
     def flatten_volume(self, volume: Volume) -> None:
-        if volume.is_clone:
+        if volume.needs_flatten:
+            volume.needs_flatten = random.random() < 0.3
             with self._run_clients(volume):
+                self._report_copy(volume.pool_name)
                 self._run_command("volume", "flatten", volume.name, *["--wait"] * (random.random() < 0.5))
 
     def grow_volume(self, volume: Volume) -> None:
@@ -188,6 +214,9 @@ class VolumeFamily:
         values = snapshot.values + [0] * (volume.size_mib * SECTORS_PER_MIB - len(snapshot.values))
         self._close_volume(volume)
         old_values = self._read_volume(volume)
+        flags = ["--discard-newer"] * (random.random() < 0.3)
+        discards_newer = bool(flags)
+        refusal_pattern = f"nothing was rolled back|{HOLD_PATTERN}"
         failed_start_times: list[int] = []
         records: list[JsonObject] = []
 
@@ -204,13 +233,17 @@ class VolumeFamily:
             start_time = time.monotonic_ns()
             try:
                 # After a failure, only a success shows that no rollback is in progress.
-                final = None if failed_start_times else "is attached on"
-                return start_time, self._try_command("volume", "rollback", snapshot.name, final=final)
+                final = None if failed_start_times else refusal_pattern
+                return start_time, self._try_command("volume", "rollback", snapshot.name, *flags, final=final)
             except CommandError as error:
-                failed_start_times.extend([start_time] * ("is attached on" not in str(error)))
+                if not re.search(refusal_pattern, str(error)):
+                    failed_start_times.append(start_time)
+                if HOLD_PATTERN in str(error):
+                    flags.clear()
                 raise
 
         with run_thread(attach_client):
+            self._report_copy(volume.pool_name)
             start_time, refusal = wait_until(try_rollback, f"the rollback to {snapshot.name}", STEP_TIMEOUT_S)
             end_time = time.monotonic_ns()
         volume.append_records(records)
@@ -220,6 +253,8 @@ class VolumeFamily:
             end_time = min(end_time, find_restoration_time(records, old_values, values) or end_time)
         if not refusal:
             volume.append_record("write", "rollback", values, start_time, end_time)
+            if discards_newer:
+                del volume.snapshots[volume.snapshots.index(snapshot) + 1 :]
         self._open_volume(volume)
 
     def retain_volume(self, volume: Volume) -> None:
@@ -237,7 +272,7 @@ class VolumeFamily:
         self._open_volume(volume)
 
     def delete_volume(self, volume: Volume) -> None:
-        if len(self.volumes) < 2:
+        if len(self.volumes) < 3:
             return
         self._close_volume(volume)
         marker_path = self._marker_directory / volume.key_id
@@ -269,7 +304,7 @@ class VolumeFamily:
     def _create_root(self) -> None:
         name = f"{random.choice(list(self._schedule.pools))}/{next(self._names)}"
         self._run_command("volume", "create", name, f"--size={ROOT_MIB}MiB")
-        volume = self._add_volume(name, ROOT_MIB, is_clone=False)
+        volume = self._add_volume(name, ROOT_MIB, needs_flatten=False)
         firsts = random.sample(range(0, ROOT_MIB * SECTORS_PER_MIB, 64), 48)
         writes = [Request("write", range(first, first + random.choice([8, 61, 64]))) for first in firsts]
         # Both gateways try to create the key.
@@ -277,10 +312,10 @@ class VolumeFamily:
             volume.append_records(record_requests(self._draw_uri(volume.export_name), [writes])[0])
         self._open_volume(volume)
 
-    def _add_volume(self, name: str, size_mib: int, is_clone: bool) -> Volume:
+    def _add_volume(self, name: str, size_mib: int, needs_flatten: bool) -> Volume:
         row = wait_until(lambda: self._fleet.cli.run_json("volume", "show", name), f"volume {name}", STEP_TIMEOUT_S)
         self.volumes.append(
-            Volume(name, row["export"], size_mib, self._schedule.get_history_path(*name.split("/")), is_clone)
+            Volume(name, row["export"], size_mib, self._schedule.get_history_path(*name.split("/")), needs_flatten)
         )
         return self.volumes[-1]
 
@@ -339,9 +374,6 @@ class VolumeFamily:
 
     def _read_volume(self, volume: Volume, snapshot: Snapshot | None = None) -> list[int]:
         return wait_until(lambda: self._read_and_compare(volume, snapshot), f"a read of {volume.name}", STEP_TIMEOUT_S)
-
-    def _check_contents(self, volume: Volume) -> None:
-        self._read_volume(volume, random.choice([None, *volume.snapshots]))
 
     # Commands.
 

@@ -44,10 +44,11 @@ class SnapshotManager {
   Task<> release_snapshots() { return foreign_clones_.release_snapshots(); }
   // Call before the shards of `recovery` continue without their lost members.
   Task<Status> expire_damaged_snapshots(proto::PoolRecovery recovery);
+  // Call after the removal of a snapshot of the volume.
+  void maybe_start_cleanup(VolumeId volume_id);
 
  private:
   [[nodiscard]] bool is_any_locked(const VolumeIds& volume_ids) const;
-  [[nodiscard]] proto::SnapshotTask make_task(proto::SnapshotTask::Kind kind, uint64_t revision) const;
   // Returns the snapshot_id. May leave PENDING records if it fails.
   Task<Result<uint64_t>> create_snapshots(const proto::CreateSnapshotRequest& request, const VolumeIds& volume_ids);
   Task<Result<uint64_t>> create_with_lock(const proto::CreateSnapshotRequest& request, const VolumeIds& volume_ids);
@@ -56,7 +57,6 @@ class SnapshotManager {
   Task<Status> wait_for_allowances(const proto::SnapshotTask& task);
   Task<> expire_snapshots();
   Task<> resume_cleanups();
-  void maybe_start_cleanup(VolumeId volume_id);
   [[nodiscard]] bool is_cleanup_due(VolumeId volume_id) const;
   Task<> clean_volume(VolumeId volume_id);
   Task<Status> run_cleanup_task(VolumeId volume_id);

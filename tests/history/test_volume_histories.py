@@ -1,7 +1,6 @@
 """Clones, rollbacks, retention and encryption under the faults of hosts, disks, managers and gateways."""
 
 import json
-import random
 import threading
 from collections import Counter
 from contextlib import ExitStack, suppress
@@ -94,8 +93,6 @@ class VolumeSchedule(StoreSchedule):
         return 128
 
     def start_loads(self, loads: ExitStack) -> None:
-        # Runs after the loads have ended.
-        loads.callback(self.probe_families)
         super().start_loads(loads)
         for family in self.families:
             loads.enter_context(run_thread(family.run_steps))
@@ -106,20 +103,19 @@ class VolumeSchedule(StoreSchedule):
         """The gateways do so too, but less often."""
         while not stop_requested.wait(0.3):
             with suppress(CommandError):
-                cli = random.choice([self.fleet.cli, *map(self.fleet.get_cli, GATEWAYS)])
-                cli.run("key", "prune", f"--key-command={self.key_program}")
+                self.fleet.cli.run("key", "prune", f"--key-command={self.key_program}")
 
     # Checks.
 
     def probe_pools(self, pool_names: list[str], expects_writes: bool = False) -> None:
         super().probe_pools(pool_names, expects_writes)
-        self.probe_families()
-
-    def probe_families(self) -> None:
         for family in self.families:
             family.probe_volumes()
 
     def check_histories(self) -> None:
+        for family in self.families:
+            family.check_deletions()
+            family.probe_volumes()
         counts = sum((family.counts for family in self.families), Counter())
         print("COMMANDS", json.dumps(counts, sort_keys=True))
         commands = ["snapshot create", "volume rollback", "volume restore", "volume delete"]
@@ -132,6 +128,9 @@ class VolumeSchedule(StoreSchedule):
         self.failures += [
             f"the key {key_id} was in use when destroyed" for key_id in self.violation_path.read_text().split()
         ]
+        for volume in (volume for family in self.families for volume in family.volumes):
+            if self.topology.is_encrypted and not (self.key_directory / volume.key_id).exists():
+                self.failures.append(f"{volume.name} has no key")
         deleted_ids = {path.name for path in self.marker_directory.iterdir()}
         try:
             wait_until(

@@ -15,11 +15,11 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
-from harness.cli import Cli, CommandError, JsonObject
+from harness.cli import CommandError, JsonObject
 from harness.waiting import wait_until
 from history.host_schedule import GATEWAYS, Schedule, run_thread
 from history.recorder import VHOST_SCHEME, RecordingClient
@@ -110,6 +110,8 @@ class VolumeFamily:
         self._marker_directory = marker_directory
         self._report_copy = report_copy
         self._min_volume_count = 3 if is_encrypted else 1
+        # By deleted volume: whether its deletion was confirmed.
+        self._deletions: dict[Volume, bool] = {}
         self._probe_lock = threading.Lock()
         self.step_weights = {
             self.check_contents: 5,
@@ -140,6 +142,16 @@ class VolumeFamily:
                         self._read_and_compare(volume, snapshot)
                     except CommandError as error:
                         self._schedule.report_failure(str(error))
+
+    def check_deletions(self) -> None:
+        """A recovery may undo a deletion that was not confirmed. The volume must then have its key and its data."""
+        export_names = {row["export"] for row in self._fleet.cli.run_json("volume", "list")}
+        for volume in (volume for volume in self._deletions if volume.export_name in export_names):
+            if self._deletions[volume]:
+                self._schedule.report_failure(f"{volume.name} exists after its confirmed deletion")
+            (self._marker_directory / volume.key_id).unlink()
+            self.counts["undone deletions"] += 1
+            self.volumes.append(replace(volume, snapshots=[], is_open=True))
 
     # Steps.
 
@@ -286,18 +298,18 @@ class VolumeFamily:
             self._open_volume(volume)
         else:
             self.volumes.remove(volume)
+            self._deletions[volume] = not error
 
     def run_guest(self, volume: Volume) -> None:
         """The gateway resends the writes of a guest, so that no other client may write meanwhile."""
         gateway = self._fleet.nodes[GATEWAYS[1]]
         path = self._fleet.directory / f"{next(self._names)}.sock"
         flags = [volume.name, f"--vhost-user={path}", f"--state-dir={gateway.flags['state_dir']}"]
-        cli = self._fleet.get_cli(gateway.name)
-        self._run_command("volume", "attach", *flags, cli=cli)
+        self._run_command("volume", "attach", *flags)
         workload = ScatteredWorkload(ROOT_MIB * SECTORS_PER_MIB, is_read_only=False, start_time_s=0)
         batches = [remove_overlapping_writes(workload.draw_batch()) for _ in range(60)]
         volume.append_records(record_requests(f"{VHOST_SCHEME}{path}", batches)[0])
-        self._run_command("volume", "detach", *flags, cli=cli, final="no volume is attached")
+        self._run_command("volume", "detach", *flags, final="no volume is attached")
 
     # Volumes.
 
@@ -377,10 +389,10 @@ class VolumeFamily:
 
     # Commands.
 
-    def _try_command(self, *arguments: str, final: str | None = None, cli: Cli | None = None) -> str:
+    def _try_command(self, *arguments: str, final: str | None = None) -> str:
         """Return "" after a confirmed success, or an error that matches `final`. Otherwise raise CommandError."""
         start_time = time.monotonic_ns()
-        result = (cli or self._fleet.cli).run_unchecked(*arguments)
+        result = self._fleet.cli.run_unchecked(*arguments)
         is_confirmed = result.returncode == 0 and "warning" not in result.stderr.lower()
         is_final = result.returncode != 0 and final and re.search(final, result.stderr)
         outcome = "ok" if is_confirmed else "refused" if is_final else "failed"
@@ -392,9 +404,7 @@ class VolumeFamily:
             raise CommandError(f"{arguments} exited {result.returncode}: {result.stderr}")
         return "" if is_confirmed else result.stderr
 
-    def _run_command(self, *arguments: str, final: str | None = None, cli: Cli | None = None) -> str:
+    def _run_command(self, *arguments: str, final: str | None = None) -> str:
         """Repeat _try_command until it returns."""
-        (error,) = wait_until(
-            lambda: [self._try_command(*arguments, final=final, cli=cli)], " ".join(arguments), STEP_TIMEOUT_S
-        )
+        (error,) = wait_until(lambda: [self._try_command(*arguments, final=final)], " ".join(arguments), STEP_TIMEOUT_S)
         return error

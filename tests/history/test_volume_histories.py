@@ -36,6 +36,7 @@ TOPOLOGIES = {
     for name, (arguments, fields) in {
         "clients": ((4, 1, [3], CLIENT_FAULTS), {"volume_names": ("guest", "unaligned")}),
         "managers": ((5, 1, [3], MANAGER_FAULTS), {}),
+        "rollbacks": ((5, 1, [3], ["fail_manager_during_rollback"]), {}),
         "hosts": ((5, 2, [3], HOST_FAULTS), {}),
         "reboots": ((4, 1, [3], [*REBOOT_FAULTS, "overlap_reboots"]), {"has_log_devices": True}),
         "removal": ((5, 2, [3], REMOVAL_FAULTS), {}),
@@ -151,13 +152,29 @@ class VolumeSchedule(StoreSchedule):
             with suppress(Empty):
                 pool_name = self.copying_pools.get(timeout=5)
             self.sleep_up_to(0.3)
-            name = managers[pool_name]
-            if self.random.random() < 0.5:
-                self.fleet.restart_processes(name)
-            else:
-                self.fleet.pause_processes(name)
-                self.sleep_up_to(8)
-                self.fleet.resume_processes(name)
+            self._kill_or_pause(managers[pool_name])
+
+    def fail_manager_during_rollback(self) -> None:
+        """A manager starts no rollback in its first 30 s, so the other faults rarely meet one."""
+        names = self.fleet.list_server_names()
+        start_counts = {name: self.fleet.read_log(name).count("rolling volume") for name in names}
+
+        def find_runner() -> str | None:
+            return next(
+                (name for name in names if self.fleet.read_log(name).count("rolling volume") > start_counts[name]), None
+            )
+
+        name = wait_until(find_runner, "the start of a rollback", interval_s=0.01)
+        self.sleep_up_to(0.1)
+        self._kill_or_pause(name)
+
+    def _kill_or_pause(self, name: str) -> None:
+        if self.random.random() < 0.5:
+            self.fleet.restart_processes(name)
+        else:
+            self.fleet.pause_processes(name)
+            self.sleep_up_to(8)
+            self.fleet.resume_processes(name)
 
     def isolate_manager_with_gateway(self) -> None:
         for _ in range(3):

@@ -15,7 +15,7 @@ from harness.fleet import Fleet, run_fleet
 from harness.waiting import wait_for_manager, wait_until
 from history.host_schedule import GATEWAYS, run_thread
 from history.schedule import FIRST_SEED, log_progress, requires_root
-from history.test_host_histories import REBOOT_FAULTS, RECOVERY_FAULTS, REMOVAL_FAULTS
+from history.test_host_histories import REBOOT_FAULTS, RECOVERY_FAULTS
 from history.test_store_histories import CLIENT_FAULTS, CRASH_FAULTS, HOST_FAULTS, StoreSchedule, StoreTopology
 from history.volume_family import VolumeFamily
 
@@ -39,10 +39,11 @@ TOPOLOGIES = {
         "rollbacks": ((5, 1, [3], ["fail_manager_during_rollback"]), {}),
         "hosts": ((5, 2, [3], HOST_FAULTS), {}),
         "reboots": ((4, 1, [3], [*REBOOT_FAULTS, "overlap_reboots"]), {"has_log_devices": True}),
-        "removal": ((5, 2, [3], REMOVAL_FAULTS), {}),
+        "removal": ((5, 2, [3], ["remove_partitioned_racks"]), {}),
         "recovery3": ((3, 2, [3], RECOVERY_FAULTS), {}),
         "recovery5": ((5, 1, [3], RECOVERY_FAULTS), {}),
         "recovery6": ((6, 1, [5], RECOVERY_FAULTS), {}),
+        "two_copies": ((4, 1, [2], CLIENT_FAULTS), {}),
         "one_copy": ((2, 1, [1], CRASH_FAULTS), {}),
     }.items()
     for is_encrypted in (False, True)
@@ -57,7 +58,6 @@ class VolumeSchedule(StoreSchedule):
     def __init__(self, fleet: Fleet, topology: VolumeTopology, seed: int, binary: Path) -> None:
         super().__init__(fleet, topology, seed, binary)
         self.pools = {OTHER_POOL_NAME: self.pools[self.pool_name]} | self.pools
-        self.rack_shortages[OTHER_POOL_NAME] = []
         self.key_directory = fleet.directory / "keys"
         self.marker_directory = fleet.directory / "destroyable-keys"
         self.violation_path = fleet.directory / "wrongly-destroyed-keys"
@@ -67,6 +67,8 @@ class VolumeSchedule(StoreSchedule):
             VolumeFamily(self, f"family{index}", self.marker_directory, topology.is_encrypted, self.copying_pools.put)
             for index in range(FAMILY_COUNT)
         ]
+        for name in (OTHER_POOL_NAME, *(family.temporary_pool_name for family in self.families)):
+            self.rack_shortages[name] = []
 
     # Set-up and load.
 
@@ -152,7 +154,7 @@ class VolumeSchedule(StoreSchedule):
             with suppress(Empty):
                 pool_name = self.copying_pools.get(timeout=5)
             self.sleep_up_to(0.3)
-            self._kill_or_pause(managers[pool_name])
+            self._kill_or_pause(managers.get(pool_name, managers[self.pool_name]))
 
     def fail_manager_during_rollback(self) -> None:
         """A manager starts no rollback in its first 30 s, so the other faults rarely meet one."""

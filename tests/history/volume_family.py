@@ -47,8 +47,8 @@ class Volume:
     export_name: str
     size_mib: int
     history_path: Path
-    # Whether `volume flatten` is still to be run. Sometimes it is repeated.
-    needs_flatten: bool
+    # Of a clone for which `volume flatten` is still to be run. Sometimes that is repeated.
+    source: "tuple[Volume, Snapshot] | None" = None
     snapshots: list[Snapshot] = field(default_factory=list)
     # False while a command may refuse its clients.
     is_open: bool = False
@@ -104,12 +104,13 @@ class VolumeFamily:
         """
         self.volumes: list[Volume] = []
         self.counts: Counter[str] = Counter()
+        self.temporary_pool_name = f"{prefix}pool"
         self._schedule = schedule
         self._fleet = schedule.fleet
         self._names = (f"{prefix}n{index}" for index in itertools.count())
         self._marker_directory = marker_directory
         self._report_copy = report_copy
-        self._min_volume_count = 3 if is_encrypted else 1
+        self._is_encrypted = is_encrypted
         # By deleted volume: whether its deletion was confirmed.
         self._deletions: dict[Volume, bool] = {}
         self._probe_lock = threading.Lock()
@@ -122,13 +123,14 @@ class VolumeFamily:
             self.retain_volume: 1,
             self.run_guest: 0.7,
             self.grow_volume: 0.5,
+            self.use_temporary_pool: 1,
         } | ({} if is_encrypted else {self.clone_snapshot: 10, self.flatten_volume: 3})
 
     def run_steps(self, stop_requested: threading.Event) -> None:
         try:
             while not stop_requested.is_set():
-                if len(self.volumes) < self._min_volume_count:
-                    self._create_root()
+                if len(self.volumes) < (3 if self._is_encrypted else 1):
+                    self._create_root(self._draw_pool_name())
                 (step,) = random.choices(list(self.step_weights), list(self.step_weights.values()))
                 step(random.choice(self.volumes))
         except TimeoutError as error:
@@ -174,43 +176,52 @@ class VolumeFamily:
         volume.snapshots.append(Snapshot(name, records[0]["values"]))
 
     def delete_snapshot(self, volume: Volume) -> None:
-        if not volume.snapshots:
-            return
-        with self._probe_lock:
-            index = random.randrange(len(volume.snapshots))
-            snapshot = volume.snapshots.pop(index)
-        with self._run_clients(random.choice(self.volumes)):
-            error = self._run_command("snapshot", "delete", snapshot.name, final=f"{HOLD_PATTERN}|{ABSENCE_PATTERN}")
-        if HOLD_PATTERN in error:
-            volume.snapshots.insert(index, snapshot)
+        if volume.snapshots:
+            self._delete_snapshot(volume, random.choice(volume.snapshots))
 
     def clone_snapshot(self, volume: Volume) -> None:
         if not volume.snapshots or len(self.volumes) >= MAX_VOLUME_COUNT:
             return
         snapshot = random.choice(volume.snapshots)
-        pool_name = random.choice(list(self._schedule.pools))
-        name = f"{pool_name}/{next(self._names)}"
-        size_mib = len(snapshot.values) // SECTORS_PER_MIB + (random.random() < 0.1)
-        with self._run_clients(volume):
-            if pool_name != volume.pool_name:
-                self._report_copy(random.choice([pool_name, volume.pool_name]))
-            arguments = ["volume", "clone", snapshot.name, name, f"--size={size_mib}MiB"]
-            if self._run_command(*arguments, final="ends a chain of|needs a source in pool"):
-                return
-        self.counts["clones across pools"] += pool_name != volume.pool_name
-        clone = self._add_volume(name, size_mib, needs_flatten=True)
-        clone.append_record("write", "clone", snapshot.values, 1, 2)
-        with self._run_clients(clone), self._run_clients(volume):
-            if random.random() < 0.3:
-                self.delete_snapshot(volume)
-        self._open_volume(clone)
+        if clone := self._create_clone(volume, snapshot):
+            with self._run_clients(clone), self._run_clients(volume):
+                if random.random() < 0.3:
+                    self._delete_snapshot(volume, snapshot)
+            self._open_volume(clone)
 
     def flatten_volume(self, volume: Volume) -> None:
-        if volume.needs_flatten:
-            volume.needs_flatten = random.random() < 0.3
-            with self._run_clients(volume):
-                self._report_copy(volume.pool_name)
-                self._run_command("volume", "flatten", volume.name, *["--wait"] * (random.random() < 0.5))
+        """The earlier snapshots of the clone still need its source."""
+        if not volume.source:
+            return
+        if random.random() < 0.5:
+            self.create_snapshot(volume)
+        with self._run_clients(volume):
+            self._report_copy(volume.pool_name)
+            self._run_command("volume", "flatten", volume.name, *["--wait"] * (random.random() < 0.5))
+        source, snapshot = volume.source
+        if source in self.volumes and snapshot in source.snapshots:
+            self._delete_snapshot(source, snapshot)
+        volume.source = volume.source if random.random() < 0.3 else None
+        for snapshot in volume.snapshots:
+            self._read_volume(volume, snapshot)
+
+    def use_temporary_pool(self, _volume: Volume) -> None:
+        """Delete a pool as soon as its clone permits that. Each of these pools has the same name."""
+        if len(self.volumes) >= MAX_VOLUME_COUNT:
+            return
+        flags = ["--capacity=4MiB", "--iops=200", "--p99=60s", f"--copies={min(self._schedule.pools.values())}"]
+        self._run_command("pool", "create", self.temporary_pool_name, *flags, *["--encrypt"] * self._is_encrypted)
+        volume = self._create_root(self.temporary_pool_name)
+        self.create_snapshot(volume)
+        clone = self._create_clone(volume, volume.snapshots[0]) if volume.snapshots and not self._is_encrypted else None
+        self._close_volume(volume)
+        (self._marker_directory / volume.key_id).touch()
+        with self._run_clients(clone or volume):
+            error = self._run_command("pool", "delete", self.temporary_pool_name, "--force", final=ABSENCE_PATTERN)
+        self.volumes.remove(volume)
+        self._deletions[volume] = not error
+        if clone:
+            self._open_volume(clone)
 
     def grow_volume(self, volume: Volume) -> None:
         if volume.size_mib == ROOT_MIB:
@@ -313,22 +324,49 @@ class VolumeFamily:
 
     # Volumes.
 
-    def _create_root(self) -> None:
-        name = f"{random.choice(list(self._schedule.pools))}/{next(self._names)}"
+    def _draw_pool_name(self) -> str:
+        return random.choice(list(self._schedule.pools))
+
+    def _create_clone(self, volume: Volume, snapshot: Snapshot) -> Volume | None:
+        pool_name = self._draw_pool_name()
+        name = f"{pool_name}/{next(self._names)}"
+        size_mib = len(snapshot.values) // SECTORS_PER_MIB + (random.random() < 0.1)
+        with self._run_clients(volume):
+            if pool_name != volume.pool_name:
+                self._report_copy(random.choice([pool_name, volume.pool_name]))
+            arguments = ["volume", "clone", snapshot.name, name, f"--size={size_mib}MiB"]
+            if self._run_command(*arguments, final="ends a chain of|needs a source in pool"):
+                return None
+        self.counts["clones across pools"] += pool_name != volume.pool_name
+        clone = self._add_volume(name, size_mib)
+        clone.source = (volume, snapshot)
+        clone.append_record("write", "clone", snapshot.values, 1, 2)
+        return clone
+
+    def _delete_snapshot(self, volume: Volume, snapshot: Snapshot) -> None:
+        index = volume.snapshots.index(snapshot)
+        with self._probe_lock:
+            del volume.snapshots[index]
+        with self._run_clients(random.choice(self.volumes)):
+            error = self._run_command("snapshot", "delete", snapshot.name, final=f"{HOLD_PATTERN}|{ABSENCE_PATTERN}")
+        if HOLD_PATTERN in error:
+            volume.snapshots.insert(index, snapshot)
+
+    def _create_root(self, pool_name: str) -> Volume:
+        name = f"{pool_name}/{next(self._names)}"
         self._run_command("volume", "create", name, f"--size={ROOT_MIB}MiB")
-        volume = self._add_volume(name, ROOT_MIB, needs_flatten=False)
+        volume = self._add_volume(name, ROOT_MIB)
         firsts = random.sample(range(0, ROOT_MIB * SECTORS_PER_MIB, 64), 48)
         writes = [Request("write", range(first, first + random.choice([8, 61, 64]))) for first in firsts]
         # Both gateways try to create the key.
         with self._run_clients(volume):
             volume.append_records(record_requests(self._draw_uri(volume.export_name), [writes])[0])
         self._open_volume(volume)
+        return volume
 
-    def _add_volume(self, name: str, size_mib: int, needs_flatten: bool) -> Volume:
+    def _add_volume(self, name: str, size_mib: int) -> Volume:
         row = wait_until(lambda: self._fleet.cli.run_json("volume", "show", name), f"volume {name}", STEP_TIMEOUT_S)
-        self.volumes.append(
-            Volume(name, row["export"], size_mib, self._schedule.get_history_path(*name.split("/")), needs_flatten)
-        )
+        self.volumes.append(Volume(name, row["export"], size_mib, self._schedule.get_history_path(*name.split("/"))))
         return self.volumes[-1]
 
     def _open_volume(self, volume: Volume) -> None:

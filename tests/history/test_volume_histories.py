@@ -17,7 +17,7 @@ from history.host_schedule import GATEWAYS, run_thread
 from history.schedule import FIRST_SEED, log_progress, requires_root
 from history.test_host_histories import REBOOT_FAULTS, RECOVERY_FAULTS
 from history.test_store_histories import CLIENT_FAULTS, CRASH_FAULTS, HOST_FAULTS, StoreSchedule, StoreTopology
-from history.volume_family import VolumeFamily
+from history.volume_family import VolumeFamily, count_rollback_starts
 
 KEY_PROGRAM = Path(__file__).parents[2] / "packaging/fedpool-key-directory"
 FAMILY_COUNT = 4
@@ -158,15 +158,10 @@ class VolumeSchedule(StoreSchedule):
 
     def fail_manager_during_rollback(self) -> None:
         """A manager starts no rollback in its first 30 s, so the other faults rarely meet one."""
-        names = self.fleet.list_server_names()
-        start_counts = {name: self.fleet.read_log(name).count("rolling volume") for name in names}
-
-        def find_runner() -> str | None:
-            return next(
-                (name for name in names if self.fleet.read_log(name).count("rolling volume") > start_counts[name]), None
-            )
-
-        name = wait_until(find_runner, "the start of a rollback", interval_s=0.01)
+        start_counts = count_rollback_starts(self.fleet).items()
+        (name, _), *_ = wait_until(
+            lambda: count_rollback_starts(self.fleet).items() - start_counts, "the start of a rollback", interval_s=0.02
+        )
         self.sleep_up_to(0.1)
         self._kill_or_pause(name)
 

@@ -20,6 +20,7 @@ from functools import partial
 from pathlib import Path
 
 from harness.cli import CommandError, JsonObject
+from harness.fleet import Fleet
 from harness.waiting import wait_until
 from history.host_schedule import GATEWAYS, Schedule, run_thread
 from history.recorder import VHOST_SCHEME, RecordingClient
@@ -76,6 +77,12 @@ def record_requests(uri: str, batches: list[list[Request]]) -> tuple[list[JsonOb
     client = RecordingClient(uri, uri, output)
     errors = next(filter(None, map(client.run_requests, batches)), None)
     return list(map(json.loads, output.getvalue().splitlines())), f"{errors} {client.last_error}" if errors else ""
+
+
+def count_rollback_starts(fleet: Fleet, volume_prefix: str = "") -> dict[str, int]:
+    """By server name. Only the log shows the start soon enough."""
+    text = f"rolling volume {volume_prefix}".encode()
+    return {name: fleet.get_log_path(name).read_bytes().count(text) for name in fleet.list_server_names()}
 
 
 def find_restoration_time(records: list[JsonObject], old_values: list[int], restored_values: list[int]) -> int | None:
@@ -243,10 +250,19 @@ class VolumeFamily:
         failed_start_times: list[int] = []
         records: list[JsonObject] = []
 
+        def count_starts() -> int:
+            return sum(count_rollback_starts(self._fleet, f"{volume.name.partition('/')[2]} ").values())
+
+        start_count = count_starts()
+
         def attach_client(stop_requested: threading.Event) -> None:
             read = [Request("read", range(len(values)))]
             error = "no attempt"
-            stop_requested.wait(random.expovariate(5))
+            if random.random() < 0.3:
+                stop_requested.wait(random.expovariate(5))
+            else:
+                while count_starts() == start_count and not stop_requested.wait(0.02):
+                    pass
             while error and not stop_requested.wait(0.005):
                 writes = [Request("write", range(first, first + 8)) for first in random.sample(range(0, 4096, 8), 4)]
                 new_records, error = record_requests(self._draw_uri(volume.export_name), [read, writes, read])
@@ -259,7 +275,7 @@ class VolumeFamily:
                 final = None if failed_start_times else refusal_pattern
                 return start_time, self._try_command("volume", "rollback", snapshot.name, *flags, final=final)
             except CommandError as error:
-                if not re.search(refusal_pattern, str(error)):
+                if not re.search(f"{refusal_pattern}|another rollback", str(error)):
                     failed_start_times.append(start_time)
                 if HOLD_PATTERN in str(error):
                     flags.clear()

@@ -186,3 +186,33 @@ as a history that is not linearizable, as a changed snapshot, and as an unreadab
 | With no snapshot space left and two gateways that write, 14 of 18 writes that timed out returned `EIO`, not `ENOSPC`. **Open.** | They ended while their gateway renewed its fence. Most also overlapped a fault. |
 
 Twice in several hundred commands, `snapshot create` failed because gateways kept taking the volume from each other.
+
+## Clones, rollback, retention and encryption
+
+A model that had written none of the product extended the checks (`tests/history/test_volume_histories.py`). The load average was 130 to 270.
+
+| Question | Options | Choice |
+|---|---|---|
+| What must a clone or a rollback contain? | A model of the volume needs one writer, and cannot follow failed writes. | Each is a write of the snapshot's contents in the ordinary history, and the snapshot is a read in that of its volume. |
+| Is a rollback atomic? | The checker judges each block alone. | Its write ends with the first read that has seen a restored block. |
+| Does a clone hold its source? | A model of the holds repeats the product's rules. | The test deletes sources and their pools whenever the cluster accepts that, and then reads the clones. |
+| Is only a deleted volume's key destroyed? | A read misses it, because gateways cache keys. | The key program records each destruction that no deletion preceded. |
+| Do faults meet a rollback? | At random, rarely: a manager starts none in its first 30 s, so repeated failovers delayed one for over 60 s. | One fault waits for the log line of the start. |
+
+As a control, planted bugs were enabled in a real binary, for 60 to 150 s per run.
+
+| Planted bug | Result |
+|---|---|
+| `clone.flatten_without_check`, `clone.preserve_hole_as_zeros`, `rollback.skip_trimmed_blocks` | Found in the first run |
+| `clone.release_source_of_snapshot` | Missed at first. Found once each flattening was followed by the deletion of its source. |
+| `rollback.admit_tenants` | Missed in all three runs, probably because few blocks differ, so that no two reads fall into one copy. Only the simulator checks that. |
+
+**A guest from before a rollback is served again if its gateway was down meanwhile.** A directed test found it, not a history: the writes are linearizable, but come from
+outdated caches. Only the gateway's memory knows that the client was served earlier. The in-flight region of vhost-user could keep that, as it keeps the volume's ID. An NBD client that reconnects
+sends the same bytes as a new one.
+
+| Other failure | Cause |
+|---|---|
+| The key of a deleted volume remained. | The check. The deletion had a warning, and a recovery undid it, so the key was rightly kept. Such a volume must now have its key and its data. |
+| No server answered `server remove`. | The schedule, which isolated one server of each host, and with it every host. |
+| `volume detach` failed after a reboot. | The harness, which entered the namespace of the earlier boot. |

@@ -123,4 +123,5 @@ Read these first:
 | | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |
 | Releases | [design-review](design-review.md) | Which special cases to delete, and what became of each proposal |
 | | [fix-costs](fix-costs.md) | What the fixes of 0.4.1 cost in speed |
+| | [figures-before-0.5.0](figures-before-0.5.0.md) | Admission, large disks, wide pools and fault tests that were not measured again |
 | | [figures-0.3.0](figures-0.3.0) | The measurements of 0.3.0, with Ceph, Vitastor and 18,000 processes |

@@ -42,7 +42,8 @@ def wait_for_commits(guest: Guest, impact: Impact) -> None:
     """Require progress unless a gateway or more than one rack has failed."""
     if impact == Impact():
         guest.resume_after_io_error()
-    if impact.is_exact and not impact.gateways and len({server.rack_index for server in impact.servers}) <= 1:
+    failed_racks = {server.rack_index for server in [*impact.servers, *impact.impaired_servers]}
+    if impact.is_exact and not impact.gateways and len(failed_racks) <= 1:
         guest.wait_for_output("committed", len(guest.list_counts("committed")) + 3)
 
 

@@ -29,12 +29,14 @@ it fences once more, so it learns of the end without a manager.
 | In how many racks is a state confirmed? | As many as a write | With fewer, a recovery could return to `COPYING` and erase acknowledged writes. |
 | Space | The runner counts the data between the target's cut and the newest. The manager raises the allowances by that, in memory. | The volume's size as a bound would refuse most rollbacks in a full fleet. |
 | A client whose gateway was silent | Its requests fail until all connections of that gateway to the volume are closed, if one had succeeded before. | Comparing with the record at the attachment: a gateway's cached record can be older than a new client. |
+| A vhost-user guest whose gateway restarted | Its inflight region keeps the `rollback_id` of its first successful request, and the gate refuses it after a later rollback. | Storing the ID at the connection: the record can be outdated until a fence. |
 | A snapshot block that is lost | The rollback waits and reports it. `--abort` opens the partly restored volume. | Reading everything first doubles the reads, and cannot rule out a later loss. |
 
 ## Limits
 
 - A new manager starts the copy over. The restored blocks are above the cut, like any other change. A repeated rollback copies them again too.
 - A rollback needs a majority in every shard of its pool, because it confirms the catalog.
+- An NBD client that reconnects after a rollback looks like a new one, and is served. So is a guest that has migrated or reset its device since its last request.
 - The volume keeps its size. What a resize has added becomes zeros.
 
 ## Tests

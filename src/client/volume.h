@@ -84,6 +84,11 @@ class Volume {
   virtual void remove_writer(bool /*has_finished*/) {}
   // Returns once the manager knows of the added connections, or an attempt to tell it has failed.
   virtual Task<> wait_for_attachment_report() { co_return; }
+  // The ID of the latest rollback, or 0, in the contents that the connected clients have seen, if they have seen any.
+  [[nodiscard]] virtual std::optional<uint64_t> get_served_rollback_id() { return std::nullopt; }
+  // Requires a connection, whose client has kept that ID from an earlier one. If the volume was rolled back since, this
+  // call or each request fails with kPermissionDenied.
+  virtual Status resume_client(uint64_t /*served_rollback_id*/) { return absl::OkStatus(); }
 
   // Call right after a successful read or write that continues a client's request, so that the usage counts both as
   // one.

@@ -84,7 +84,7 @@ Task<> BlockDevice::watch_volume() {
   position_ = context_.nbd_server.add_position(name_);
   co_await volume_->wait_for_attachment_report();
   co_await position_->wait_before_first_request();
-  if (const Status status = transport_.check_volume_id(name_.unique_id); !status.ok()) co_return fail(status);
+  if (const Status status = transport_.check_volume(*volume_); !status.ok()) co_return fail(status);
   is_ready_ = true;
   begin_writes();
   changed_.notify_all();
@@ -247,6 +247,7 @@ void BlockDevice::finish_request(Queue& queue, BlockRequest& request) {
       request.status = VIRTIO_BLK_S_IOERR;
     }
   }
+  if (request.status == VIRTIO_BLK_S_OK) transport_.record_success(*volume_);
   if (!memory_.write_bytes(request.status_address, get_object_bytes(request.status))) {
     return break_queue(queue, absl::InvalidArgumentError("the status byte of a request is outside the memory table"));
   }

@@ -21,7 +21,9 @@ class DeviceTransport : public client::RequestOrigin {
   // The queue takes no further request until it is started again.
   virtual void report_queue_error(uint32_t queue_index) = 0;
   // Called before the first request. A failure closes the connection.
-  virtual Status check_volume_id(const std::string& unique_id) = 0;
+  virtual Status check_volume(client::Volume& volume) = 0;
+  // Called before the guest can see the completion of a successful request.
+  virtual void record_success(client::Volume& /*volume*/) {}
   // Called after each periodic lookup of the volume's size.
   virtual void handle_size_check() = 0;
   // Must destroy the device soon, and before the front end can notice the close.
@@ -51,7 +53,7 @@ class BlockDevice {
   ~BlockDevice();
 
   // Null until the volume is open.
-  [[nodiscard]] const client::Volume* get_volume() const { return is_ready_ ? volume_.get() : nullptr; }
+  [[nodiscard]] client::Volume* get_volume() const { return is_ready_ ? volume_.get() : nullptr; }
   Task<> wait_for_volume();
   // Keeps the volume guarded against a deletion after the destruction, for a gateway that restarts.
   void keep_attachment() { keeps_attachment_ = true; }

@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 
 #include <bit>
+#include <cstring>
 #include <filesystem>
 
 #include "runtime/linux/socket_stream.h"
@@ -16,8 +17,16 @@ namespace {
 constexpr uint64_t kFeatures = kDeviceFeatures | kFeatureLogAll | kFeatureProtocol;
 constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolSharedLog | kProtocolReplyAck |
                                        kProtocolBackendChannel | kProtocolConfig | kProtocolInflightRegion;
-// The rings record the requests in flight. The inflight region holds the volume's ID, padded with zeros.
-constexpr size_t kInflightRegionBytes = 64;
+// The rings record the requests in flight. The inflight region holds the volume's ID, padded with zeros, and then
+// Volume::get_served_rollback_id() + 1 as of the guest's first successful request, or 0 before that.
+constexpr size_t kVolumeIdBytes = 56;
+constexpr size_t kInflightRegionBytes = kVolumeIdBytes + sizeof(uint64_t);
+
+std::optional<uint64_t> load_rollback_id(ByteSpan inflight_region) {
+  uint64_t value = 0;
+  std::memcpy(&value, &inflight_region[kVolumeIdBytes], sizeof(value));
+  return value == 0 ? std::nullopt : std::optional(value - 1);
+}
 
 Status make_message_error(const Message& message) {
   return absl::InvalidArgumentError(
@@ -62,15 +71,28 @@ void Connection::send_interrupt(uint32_t queue_index) { signal_event(queues_.at(
 
 void Connection::report_queue_error(uint32_t queue_index) { signal_event(queues_.at(queue_index).error_event); }
 
-// The front end keeps the region while it reconnects, and the socket may by then belong to another volume.
-Status Connection::check_volume_id(const std::string& unique_id) {
+// The front end keeps the region while it reconnects. By then the socket may belong to another volume, or a rollback
+// may have invalidated the guest's caches.
+Status Connection::check_volume(client::Volume& volume) {
   if (!inflight_file_) return absl::OkStatus();
-  const std::span<uint8_t> region = inflight_file_->get_bytes();
-  std::string expected = unique_id;
+  const std::span<uint8_t> region = inflight_file_->get_bytes().first(kVolumeIdBytes);
+  std::string expected = volume.get_unique_id();
   expected.resize(region.size());
   if (region.front() == 0) std::ranges::copy(expected, region.begin());
-  if (to_text(region) == expected) return absl::OkStatus();
-  return absl::FailedPreconditionError("the running guest has used another volume on this socket");
+  if (to_text(region) != expected) {
+    return absl::FailedPreconditionError("the running guest has used another volume on this socket");
+  }
+  const std::optional<uint64_t> rollback_id = load_rollback_id(inflight_file_->get_bytes());
+  return rollback_id ? volume.resume_client(*rollback_id) : absl::OkStatus();
+}
+
+// The gateway's record can be outdated until a request has fenced a shard, so check_volume() cannot store the ID.
+void Connection::record_success(client::Volume& volume) {
+  if (!inflight_file_ || load_rollback_id(inflight_file_->get_bytes())) return;
+  if (const std::optional<uint64_t> rollback_id = volume.get_served_rollback_id()) {
+    const uint64_t value = *rollback_id + 1;
+    std::memcpy(&inflight_file_->get_bytes()[kVolumeIdBytes], &value, sizeof(value));
+  }
 }
 
 // QEMU reads no config when it reconnects, and ignores this message while its device is stopped. So it is repeated.
@@ -158,7 +180,7 @@ Status Connection::apply_setting(Message& message) {
         return absl::FailedPreconditionError("the running guest has used another kind of back end on this socket");
       }
       FEDPOOL_RETURN_IF_ERROR(map_file_range(message, inflight_file_));
-      return device_.get_volume() ? check_volume_id(device_.get_volume()->get_unique_id()) : absl::OkStatus();
+      return device_.get_volume() ? check_volume(*device_.get_volume()) : absl::OkStatus();
     default:
       return make_message_error(message);
   }

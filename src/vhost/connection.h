@@ -32,7 +32,8 @@ class Connection final : private DeviceTransport {
 
   void send_interrupt(uint32_t queue_index) override;
   void report_queue_error(uint32_t queue_index) override;
-  Status check_volume_id(const std::string& unique_id) override;
+  Status check_volume(client::Volume& volume) override;
+  void record_success(client::Volume& volume) override;
   void handle_size_check() override;
   void close_connection(const Status& cause) override;
 

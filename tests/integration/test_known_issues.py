@@ -2,15 +2,14 @@
 
 import mmap
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager
 
 import pytest
 
-from harness.blocks import count_versions, fill_range, make_block, write_blocks
+from harness.blocks import make_block, write_blocks
 from harness.fleet import Fleet
 from harness.pools import wait_for_pool_state
-from harness.waiting import wait_for_listener, wait_until
-from vhost_front_end import FrontEnd
+from harness.waiting import wait_until
 
 
 @contextmanager
@@ -51,31 +50,3 @@ def test_repair_ends_although_an_unsettled_block_is_corrupt(loopback_fleet: Flee
     except TimeoutError:
         # Not strict: on a busy machine, the gateway settles the write before it is killed.
         pytest.xfail("a known issue in README.md")
-
-
-def test_guest_from_before_a_rollback_is_refused_after_a_restart_of_its_gateway(loopback_fleet: Fleet) -> None:
-    fleet = loopback_fleet
-    fleet.start_cluster(rack_count=3)
-    export_name = fleet.create_volume("db", "1MiB", iops=500)
-    handle = fleet.connect_volume(export_name)
-    fill_range(handle, 1)
-    handle.shutdown()
-    fleet.cli.run("snapshot", "create", "db/disk@first")
-    path = fleet.directory / "vhost.sock"
-    fleet.add_gateway("second", vhost_user=f"{export_name}={path}")
-    with ExitStack() as stack:
-        guest = FrontEnd(stack)
-        wait_for_listener(path)
-        guest.start_device(path)
-        guest.write_bytes(0, make_block(2, 0))
-        fleet.kill_processes("second")
-        wait_until(lambda: fleet.cli.run("volume", "rollback", "db/disk@first"), "the rollback")
-        fleet.start_processes("second")
-        wait_for_listener(path)
-        # Either the connection or the write may be refused.
-        with suppress(ConnectionError, AssertionError):
-            guest.start_device(path)
-            guest.write_bytes(0, make_block(3, 0))
-    versions = count_versions(fleet.connect_volume(export_name))
-    with expect_known_issue(AssertionError, "3: 1"):
-        assert versions == {1: 256}, versions

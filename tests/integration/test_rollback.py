@@ -1,13 +1,15 @@
-"""Rollbacks with real NBD clients."""
+"""Rollbacks with real clients."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
-from harness.blocks import BLOCK_BYTES, MIB, count_versions, fill_range
+from harness.blocks import BLOCK_BYTES, MIB, count_versions, fill_range, make_block
 from harness.fleet import Fleet
 from harness.nbd_clients import run_client
-from harness.waiting import wait_until
+from harness.waiting import wait_for_listener, wait_until
+from vhost_front_end import FrontEnd
 
 VOLUME_BYTES = 32 * MIB
 BLOCK_COUNT = VOLUME_BYTES // BLOCK_BYTES
@@ -69,3 +71,35 @@ def test_refused_commands_name_the_cause_and_change_nothing(fleet: Fleet) -> Non
     check_refusal("db/disk@first --discard-newer", 1, "volume db/disk is attached on")
     assert count_versions(disk, 0) == {2: BLOCK_COUNT}
     assert len(fleet.cli.run_json("snapshot", "list", "db")) == 2
+
+
+def test_only_a_guest_from_before_a_rollback_is_refused_after_a_restart_of_its_gateway(fleet: Fleet) -> None:
+    path = fleet.directory / "vhost.sock"
+    fleet.add_gateway("second", vhost_user=f"db/disk={path}")
+    with ExitStack() as stack:
+        old_guest, new_guest = FrontEnd(stack), FrontEnd(stack)
+        wait_for_listener(path)
+        old_guest.start_device(path)
+        old_guest.write_bytes(0, make_block(3, 0))
+        fleet.kill_processes("second")
+        wait_until(lambda: fleet.cli.run("volume", "rollback", "db/disk@second"), "the rollback")
+        fleet.start_processes("second")
+        wait_for_listener(path)
+        # Either the connection or the write may be refused.
+        with pytest.raises((ConnectionError, AssertionError)):
+            old_guest.start_device(path)
+            old_guest.get_capacity_bytes()
+            old_guest.write_bytes(0, make_block(4, 0))
+        old_guest.socket.close()
+        disk = fleet.connect_volume("db/disk")
+        assert count_versions(disk, 0) == {2: BLOCK_COUNT}
+        disk.shutdown()
+
+        new_guest.start_device(path)
+        new_guest.write_bytes(0, make_block(5, 0))
+        fleet.kill_processes("second", fleet.cli.get_pool("db")["manager"])
+        fleet.start_processes("second")
+        wait_for_listener(path)
+        new_guest.start_device(path)
+        assert new_guest.read_bytes(0, BLOCK_BYTES) == make_block(5, 0)
+        new_guest.write_bytes(0, make_block(6, 0))

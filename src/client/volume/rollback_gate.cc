@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/test_hooks.h"
 #include "client/quorum/hedge_policy.h"
 #include "replication/volume_layout.h"
@@ -9,8 +11,6 @@
 namespace fedpool::client {
 
 void RollbackGate::record_rollback(const proto::VolumeRollback& rollback) {
-  // The manager knows of no client whose gateway was silent, or that attached at the last moment.
-  has_outdated_client_ |= has_served_ && rollback.rollback_id() > rollback_id_;
   rollback_id_ = rollback.rollback_id();
   is_in_progress_ = replication::is_in_progress(rollback);
   is_copying_ = rollback.state() == proto::VolumeRollback::COPYING;
@@ -18,7 +18,15 @@ void RollbackGate::record_rollback(const proto::VolumeRollback& rollback) {
 
 void RollbackGate::set_attached(bool is_attached) {
   is_attached_ = is_attached;
-  has_served_ = has_outdated_client_ = false;
+  served_rollback_id_.reset();
+}
+
+Status RollbackGate::resume_client(uint64_t served_rollback_id) {
+  if (rollback_id_ > served_rollback_id) {
+    return absl::PermissionDeniedError("the volume was rolled back while the client was disconnected; restart it");
+  }
+  served_rollback_id_ = std::min(served_rollback_id, served_rollback_id_.value_or(served_rollback_id));
+  return absl::OkStatus();
 }
 
 Status RollbackGate::check_request(uint64_t rollback_id) const {
@@ -29,7 +37,8 @@ Status RollbackGate::check_request(uint64_t rollback_id) const {
     FEDPOOL_COVER("rollback.late_write_refused");
     return absl::FailedPreconditionError(fmt::format("rollback_id={} has ended", rollback_id));
   }
-  if (has_outdated_client_) {
+  // The manager knows of no client whose gateway was silent, or that attached at the last moment.
+  if (served_rollback_id_ && rollback_id_ > *served_rollback_id_) {
     return absl::PermissionDeniedError(
         "the volume was rolled back while it was attached; stop all its clients on this host");
   }

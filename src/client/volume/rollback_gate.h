@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/status.h"
 #include "replication/layout.pb.h"
 
@@ -13,7 +15,12 @@ class RollbackGate {
   // Whether the volume has connections.
   void set_attached(bool is_attached);
   // Call when a tenant's request has succeeded.
-  void record_success() { has_served_ = is_attached_; }
+  void record_success() {
+    if (is_attached_ && !served_rollback_id_) served_rollback_id_ = rollback_id_;
+  }
+  // See Volume.
+  [[nodiscard]] std::optional<uint64_t> get_served_rollback_id() const { return served_rollback_id_; }
+  Status resume_client(uint64_t served_rollback_id);
 
   // `rollback_id` is as in RequestOptions. Fails with kFailedPrecondition, or with kPermissionDenied for a client that
   // has seen the contents from before a rollback.
@@ -24,8 +31,8 @@ class RollbackGate {
   bool is_in_progress_ = false;
   bool is_copying_ = false;
   bool is_attached_ = false;
-  bool has_served_ = false;  // Since the volume was attached.
-  bool has_outdated_client_ = false;
+  // The lowest of the connected clients. After resume_client(), it can exceed `rollback_id_` until the next fence.
+  std::optional<uint64_t> served_rollback_id_;
 };
 
 }  // namespace fedpool::client

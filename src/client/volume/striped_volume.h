@@ -52,6 +52,12 @@ class StripedVolume final : public Volume, public MapHolder {
   void join_request_part(bool is_write) override { get_reporter().join_request_part(volume_id_, is_write); }
   void add_connection() override;
   void remove_connection() override;
+  [[nodiscard]] std::optional<uint64_t> get_served_rollback_id() override {
+    return get_claim().get_rollback_gate().get_served_rollback_id();
+  }
+  Status resume_client(uint64_t served_rollback_id) override {
+    return get_claim().get_rollback_gate().resume_client(served_rollback_id);
+  }
   void add_writer() override { get_claim().add_writer(); }
   void remove_writer(bool has_finished) override { get_claim().remove_writer(has_finished); }
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }

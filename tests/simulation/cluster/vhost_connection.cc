@@ -85,7 +85,7 @@ class VhostListener::Session final : private vhost::DeviceTransport {
   void send_interrupt(uint32_t /*queue_index*/) override { channel_.write_value(kSignal); }
   void report_queue_error(uint32_t /*queue_index*/) override { FEDPOOL_CHECK(false, "a valid queue has stopped"); }
   // The first interrupt ends the handshake.
-  Status check_volume_id(const std::string& /*unique_id*/) override {
+  Status check_volume(client::Volume& /*volume*/) override {
     return device_->start_queue(guest_->queue.get_ring_addresses(), kQueueSize, /*has_event_index=*/true);
   }
   void handle_size_check() override {}

@@ -44,7 +44,7 @@ class ClosedFrontEnd : public testing::Test, public DeviceTransport {
   [[nodiscard]] bool is_disconnected() const override { return has_front_end_closed_; }
   void send_interrupt(uint32_t /*queue_index*/) override {}
   void report_queue_error(uint32_t /*queue_index*/) override { ADD_FAILURE() << "a valid queue has stopped"; }
-  Status check_volume_id(const std::string& /*unique_id*/) override { return absl::OkStatus(); }
+  Status check_volume(client::Volume& /*volume*/) override { return absl::OkStatus(); }
   void handle_size_check() override {}
   void close_connection(const Status& /*cause*/) override { has_device_closed_ = true; }
 

@@ -102,6 +102,7 @@ TEST_F(LostDirectory, PostponesTheAutomaticRemovalOfTheServersOfAnUnregisteredPo
   ASSERT_OK(recover_directory());
   cluster.advance_time(30s);
   std::vector<proto::ServerRef> candidates;
+  candidates.reserve(paused_servers.size());
   for (SimulatedServer* server : paused_servers) candidates.push_back(server->get_instance()->get_ref());
   EXPECT_THAT(cluster.run_task(cluster.get_admin().remove_unused_servers(candidates)).status(),
               has_error(StatusCode::kUnavailable, "rebuilt"));

@@ -140,21 +140,22 @@ The machines changed together with the code, so the gain in attainment cannot be
 | The four after the repair | 0.4% to 0.8%; 0.9% to 1.5% | 55 to 66 ms; 33 to 43 ms |
 
 [Spreading the starts](busy-links-and-repair-bursts.md) was in this run and not in the rehearsal, whose worst window had 11% and 23%. It was not enough: the wait for a large fleet's queues hid the
-stagger of each pool's shards, and 1.5 s is too short for 20,000 moves. Both now come after that wait, and the pools start over 21.5 s. A second rehearsal had that change, and worse machines:
+stagger of each pool's shards, and 1.5 s is too short for 20,000 moves. Both now come after that wait. A second rehearsal started the pools over 21.5 s, on worse machines:
 
 | 1,800 servers, one run each | Late requests of bystanders: before the failure; worst window | Their median in that window | Echo's p99 | Last move, after the failure |
 |---|---|---|---|---|
 | No spread | 0.4% to 1.8%; 11.5% | 17.9 ms | 20 to 66 ms | 38 s |
 | Over 21.5 s | 3.1% to 3.9%; 5.5% | 6.9 ms | 85 to 312 ms | 69 s |
 
-Their attainment was 0.82 and 0.85. The change has not run at full size.
+Their attainment was 0.82 and 0.85. That spread also delayed the repair of a single server beyond the 15 s (killed) and 30 s (silent) that `LargeFleet.RepairsAKilledServerSoonerThanASilentOne`
+requires, because a pool cannot tell one failure from a rack's. **The release uses 7.5 s, which has not run on a fleet.**
 
 ## What stands in the way
 
 1. **These machines cannot show the target.** The bare echo's p99 was 30 to 85 ms, and the pools' targets are 50 and 100 ms. A typical write is within 1.4 ms of the echo and the disk. Our p99 is
    about 1.5 times the echo's. Half of the busy time is the tunnel's, and [tenant traffic](sparse-traffic.md) is near the packets that TCP needs.
-2. **A rack's moves start together.** 20,000 moves within about 10 s, each with fences, synchronizations and commits, make the one window in which the product, not the machine, misses. The wider
-   spread seems to remove most of that, for half a minute of a real rack's repair of half an hour. It is a fixed time, and does not follow the load.
+2. **A rack's moves start together.** 20,000 moves within about 10 s, each with fences, synchronizations and commits, make the one window in which the product, not the machine, misses. A wider
+   spread seems to remove most of that. It should follow the number of failed servers, which gossip knows, and is a fixed time instead.
 3. **A cold start is limited by handshakes and elections on slow machines.** 90% of the volumes serve after 40 s, and the last after 77 s.
 4. **One manager creates 27 volumes a second** in a pool on 800 servers, seven times below the limit.
 

@@ -25,7 +25,9 @@ constexpr Duration kMaintenanceCheckInterval = 2s;
 
 // Orders the pools whose grace periods end together. The last ones find room only on slow disks, so those should have
 // the least data per granted byte. The spread lets most pools see the awards of the others in their bids.
-Duration compute_bidding_delay(const ReplicatedState& state, const Observations& observations, Duration spread) {
+Duration compute_bidding_delay(const ReplicatedState& state, const Observations& observations) {
+  // A rack of a large fleet has tens of thousands of replicas, and their copying takes far longer than this spread.
+  const Duration spread = observations.fleet_size.scale_period(kBiddingSpread);
   const auto used_bytes = static_cast<double>(observations.used_bytes);
   const double used_fraction = std::min(1.0, used_bytes / static_cast<double>(state.get_target().capacity_bytes() + 1));
   return from_seconds(to_seconds(kEmptyPoolBiddingDelay) * (1 - used_fraction)) +
@@ -77,8 +79,7 @@ std::map<ServerId, Silence> find_silent_servers(const ReplicatedState& state, co
   }
   // The rarer heartbeats of a large fleet miss the growth of a queue, and some host of it is always overloaded.
   const Duration queueing_allowance = observations.fleet_size.scale_period(kMinGracePeriod) - kMinGracePeriod;
-  // A rack of a large fleet has tens of thousands of replicas, and their copying takes far longer than this spread.
-  const Duration bidding_delay = compute_bidding_delay(state, observations, kBiddingSpread + queueing_allowance);
+  const Duration bidding_delay = compute_bidding_delay(state, observations);
   std::map<ServerId, Silence> silences;
   for (const auto& [server_id, bytes] : stored_bytes) {
     const MemberView& member = observations.members.at(server_id);

@@ -208,7 +208,7 @@ As a control, planted bugs were enabled in a real binary, for 60 to 150 s per ru
 | `rollback.admit_tenants` | Missed in all three runs, probably because few blocks differ, so that no two reads fall into one copy. Only the simulator checks that. |
 
 **A guest from before a rollback is served again if its gateway was down meanwhile.** A directed test found it, not a history: the writes are linearizable, but come from
-outdated caches. Only the gateway's memory knows that the client was served earlier. The in-flight region of vhost-user could keep that, as it keeps the volume's ID. An NBD client that reconnects
+outdated caches. Only the gateway's memory knows that the client was served earlier. The in-flight region of vhost-user now keeps that, as it keeps the volume's ID, and the old guest's requests then wait. An NBD client that reconnects
 sends the same bytes as a new one.
 
 | Other failure | Cause |

@@ -59,6 +59,9 @@ else()
                 snapshots clones exclusive encryption sector_writes)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
+  add_test(NAME known_issue_two_copies_after_restarts
+           COMMAND fedpool_simulate --focus removals --first-seed 910129731 --seed-count 1 --expected-failure 910129731
+                   "unreadable with a majority")
   add_planted_bug_test(
     none ""
     acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery

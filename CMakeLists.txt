@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(fedpool VERSION 0.5.0 LANGUAGES CXX)
+project(fedpool VERSION 0.6.0 LANGUAGES CXX)
 
 option(FEDPOOL_BUILD_TESTS "Build the tests, and compile coverage points and planted bugs into the libraries" OFF)
 set(FEDPOOL_SANITIZERS "" CACHE STRING "Value of -fsanitize")

@@ -10,6 +10,7 @@
 #include "directory/cluster_record.h"
 #include "directory/directory_state.h"
 #include "directory/name_scan.h"
+#include "directory/version_gate.h"
 #include "runtime/condition.h"
 
 namespace fedpool::directory {
@@ -49,8 +50,13 @@ class DirectoryReplica final : public consensus::StateMachine {
     new_history_id_ = 0;
     publish_voters();
     if (may_lack_pools()) start_name_scan();
+    leader_tasks_.emplace().spawn(
+        follow_server_versions(runtime_, endpoint_, membership_, group_.get_local_server().address()));
   }
-  void stop_leading() override { name_scan_.reset(); }
+  void stop_leading() override {
+    name_scan_.reset();
+    leader_tasks_.reset();
+  }
   Task<std::vector<proto::ServerRef>> find_published_voters() override {
     const auto& voters = membership_.get_cluster_record().directory_voters();
     co_return std::vector(voters.begin(), voters.end());
@@ -155,6 +161,7 @@ class DirectoryReplica final : public consensus::StateMachine {
   uint16_t change_count_ = 0;
   uint64_t new_history_id_ = 0;        // For the commands of this term, until one of the present history is applied.
   std::optional<NameScan> name_scan_;  // Only on the leader.
+  std::optional<TaskScope> leader_tasks_;
   TaskScope tasks_;
 };
 
@@ -354,8 +361,10 @@ class Service final : public DirectoryService {
       }
       is_creating_ = true;
       const absl::Cleanup finish_creation = [this] { is_creating_ = false; };
+      const bool is_new_cluster = membership_.get_cluster_record().cluster_id() == 0;
       const consensus::GroupId group_id = get_next_group_id(membership_.get_cluster_record(), request.attempt_id());
       FEDPOOL_CO_RETURN_IF_ERROR(co_await host_.create_group(group_id, consensus::GroupKind::kDirectory, "", {}, {}));
+      if (is_new_cluster) raise_protocol_version(membership_, membership_.list_known_servers());
     }
     // A server that lost its cluster identifier in a crash could join another cluster.
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_.wait_for_cluster_save());

@@ -21,15 +21,19 @@ Status ClusterState::check_cluster_id(uint64_t cluster_id) const {
 
 bool ClusterState::is_behind(const proto::GossipState& peer) const {
   return is_newer(peer.cluster_id(), peer.cluster_version()) ||
+         peer.cluster_protocol_version() > record_.protocol_version() ||
          (peer.removed_checksum() != 0 && peer.removed_checksum() != removed_.get_checksum()) ||
          (peer.gateway_checksum() != 0 && peer.gateway_checksum() != gateway_checksum_) ||
          (peer.maintenance_checksum() != 0 && peer.maintenance_checksum() != maintenance_.get_checksum());
 }
 
 bool ClusterState::merge_record(const proto::ClusterRecord& record) {
-  if (!is_newer(record.cluster_id(), record.version())) return false;
-  record_ = record;
-  return true;
+  if (record.cluster_id() == 0 || !check_cluster_id(record.cluster_id()).ok()) return false;
+  const uint32_t previous_protocol_version = record_.protocol_version();
+  const bool is_replaced = is_newer(record.cluster_id(), record.version());
+  if (is_replaced) record_ = record;
+  record_.set_protocol_version(std::max(previous_protocol_version, record.protocol_version()));
+  return is_replaced || record_.protocol_version() != previous_protocol_version;
 }
 
 uint32_t ClusterState::get_gateway_generation(const std::string& name) const {
@@ -48,6 +52,7 @@ bool ClusterState::raise_gateway_generation(const std::string& name, uint32_t ge
 void ClusterState::write_header(proto::GossipState& state) const {
   state.set_cluster_id(record_.cluster_id());
   state.set_cluster_version(record_.version());
+  state.set_cluster_protocol_version(record_.protocol_version());
   state.set_removed_checksum(removed_.get_checksum());
   state.set_gateway_checksum(gateway_checksum_);
   state.set_maintenance_checksum(maintenance_.get_checksum());

@@ -232,11 +232,14 @@ Task<Result<GetClusterRecordRequest::Response>> FleetClient::get_cluster_record(
   using Response = GetClusterRecordRequest::Response;
   GetClusterRecordRequest request;
   Result<Response> response = co_await call_join_address(runtime_, endpoint_, join_addresses_, request);
-  if (!response.ok() || response->cluster().cluster_id() != 0) co_return response;
-  request.set_requires_initialized(true);
-  Result<Response> initialized =
-      co_await call_join_address(runtime_, endpoint_, join_addresses_, request, kInitializedJoinOptions);
-  co_return initialized.ok() ? initialized : response;
+  if (response.ok() && response->cluster().cluster_id() == 0) {
+    request.set_requires_initialized(true);
+    Result<Response> initialized =
+        co_await call_join_address(runtime_, endpoint_, join_addresses_, request, kInitializedJoinOptions);
+    if (initialized.ok()) response = std::move(initialized);
+  }
+  if (response.ok()) endpoint_.raise_cluster_protocol_version(response->cluster().protocol_version());
+  co_return response;
 }
 
 Task<Result<std::vector<ServerRecord>>> FleetClient::list_servers(bool includes_replaced) {

@@ -49,6 +49,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     period_timer_.start_after(runtime_.get_random().add_jitter(kProtocolPeriod / 2));
     const Status status = storage_.load_view();
     view_.update_fleet_size();
+    endpoint_.raise_cluster_protocol_version(get_cluster_record().protocol_version());
     return status;
   }
 
@@ -148,6 +149,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   }
 
   void handle_cluster_change() override {
+    endpoint_.raise_cluster_protocol_version(get_cluster_record().protocol_version());
     storage_.schedule_cluster_save();
     sender_.spread_header();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -130,6 +131,16 @@ class Endpoint {
 
   RoundTripEstimator& get_round_trip() { return round_trip_; }
 
+  // Whether this process knows that every server supports kGatedProtocolVersion. Gateways and commands may still be
+  // older; Link::get_version() tells. An open gate never closes, but a process learns of it late: a server by gossip,
+  // and any other process when it reads the cluster record. It therefore decides what to send, never what to accept.
+  [[nodiscard]] bool is_version_gate_open() const { return cluster_protocol_version_ >= kGatedProtocolVersion; }
+  [[nodiscard]] uint32_t get_cluster_protocol_version() const { return cluster_protocol_version_; }
+  // Records ClusterRecord.protocol_version. Afterwards, an outgoing link to a server below that version is refused.
+  void raise_cluster_protocol_version(uint32_t version) {
+    cluster_protocol_version_ = std::max(cluster_protocol_version_, version);
+  }
+
   // Sends `request` once, also to this endpoint's own address. Returns the handler's result, kUnavailable if the link
   // fails, or kDeadlineExceeded. `request` is serialized before this function returns. A background call that needs
   // a new link first waits for the ConnectionBudget, for up to another `timeout`.
@@ -201,6 +212,7 @@ class Endpoint {
 
   RoundTripEstimator round_trip_;
   ConnectionBudget connection_budget_;
+  uint32_t cluster_protocol_version_ = 0;
 
   template <typename Response>
   static Task<Result<Response>> parse_response(Task<Result<Buffer>> pending_call) {

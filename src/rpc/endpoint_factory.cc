@@ -70,7 +70,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
       if (link->is_outgoing() && get_known_servers() != nullptr)
         get_known_servers()->add_address(link->get_peer_address());
       if (std::ranges::count(options_.secret.get_keys(), fingerprint, &SecretKey::get_fingerprint) == 0 ||
-          !check_peer(*link).ok()) {
+          !check_peer(*link).ok() || (link->is_outgoing() && !check_server_version(link->get_version().peer).ok())) {
         link->close(absl::StatusCode::kUnavailable, "the peer is no longer accepted");
         ++review.closed_count;
       } else if (fingerprint != options_.secret.get_primary_key().get_fingerprint()) {
@@ -188,11 +188,20 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
     return options_.access_policy != nullptr ? options_.access_policy->admit_peer(link.get_peer_identity()) : Status();
   }
 
+  // Only servers listen, so this applies to every outgoing link.
+  Status check_server_version(const SoftwareVersion& server_version) const {
+    if (server_version.max_protocol_version >= get_cluster_protocol_version()) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        fmt::format("the server runs fedpool {}, but the cluster requires protocol version {}; upgrade that server",
+                    format_release(server_version), get_cluster_protocol_version()));
+  }
+
   Task<Result<AuthenticatedStream>> connect_to_peer(Address address, SegmentSize segment_size) {
     const TimePoint slow_time =
         runtime_.get_time() + get_round_trip().extend_delay(kSlowHandshakeDuration, kConnectRoundTripCount);
     Result<AuthenticatedStream> stream = co_await connect_by_any_transport(address, segment_size);
     if (runtime_.get_time() > slow_time) black_holes_.record_other_failure(address);
+    if (stream.ok()) FEDPOOL_CO_RETURN_IF_ERROR(check_server_version(stream->version.peer));
     co_return stream;
   }
 

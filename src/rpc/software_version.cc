@@ -8,7 +8,7 @@ namespace fedpool::rpc {
 namespace {
 
 constexpr uint16_t kMinProtocolVersion = 2;
-constexpr uint16_t kMaxProtocolVersion = 2;
+constexpr uint16_t kMaxProtocolVersion = kGatedProtocolVersion;
 // The releases with this wire version send no release number.
 constexpr uint8_t kFirstWireVersion = 1;
 

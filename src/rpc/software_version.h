@@ -12,6 +12,10 @@ namespace fedpool::rpc {
 // takes a stop of the whole cluster. Raise the protocol version for every other change.
 inline constexpr uint8_t kWireVersion = 2;
 
+// The protocol version of 0.6.0. The messages, Raft commands and stored fields that it adds are used only while
+// Endpoint::is_version_gate_open().
+inline constexpr uint16_t kGatedProtocolVersion = 3;
+
 // A program's release, and the versions of the frames and messages that it can exchange. See
 // docs/internals/peer-links.md. The handshake sends these bytes.
 struct SoftwareVersion {

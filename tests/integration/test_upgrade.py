@@ -194,6 +194,6 @@ def test_processes_that_miss_the_upgrade_are_refused_and_lose_nothing(previous_f
 def test_server_list_shows_the_versions(cluster: LocalCluster) -> None:
     release = cluster.cli.run("--version").split()[-1]
     server = cluster.cli.list_servers()["server-0"]
-    assert (server["release"], server["protocol_versions"]) == (release, {"min": 2, "max": 2})
+    assert (server["release"], server["protocol_versions"]) == (release, {"min": 2, "max": 3})
     header, first_row = cluster.cli.run("server", "list").splitlines()[:2]
     assert (header.split()[-2:], first_row.split()[-2:]) == (["RELEASE", "PROTOCOL"], [release, "2"])

@@ -25,6 +25,7 @@ struct CatalogOptions {
   bool requires_volume_id = false;
   traffic::GatewayStages stages;                  // Receives the stage times of each pool about once a second.
   encryption::KeyService* key_service = nullptr;  // Without it, no encrypted volume opens. Must outlive the catalog.
+  uint64_t persistent_id = 0;                     // Tells gateways of one name apart across restarts. 0 if unknown.
 };
 
 // Returns a gateway's access to the cluster's volumes. It becomes the frame handler of `endpoint`. The referenced

@@ -17,6 +17,8 @@
 
 namespace fedpool::client {
 
+class Claimant;
+
 // The connection on which a write arrived.
 class RequestOrigin : public traffic::WriteSource {
  public:
@@ -45,6 +47,9 @@ class RequestOrigin : public traffic::WriteSource {
     verified_fence_count_ = fence_count;
     return false;
   }
+
+  // Null for the gateway's NBD clients, which share their claim of an exclusive volume.
+  [[nodiscard]] virtual Claimant* find_claimant() const { return nullptr; }
 
   // Nonzero. Unlike its address, no later origin has it.
   [[nodiscard]] uint64_t get_id() const { return id_; }
@@ -78,10 +83,16 @@ class Volume {
   // Brackets the time in which a client can send requests. The volume is then attached, which prevents its deletion.
   virtual void add_connection() {}
   virtual void remove_connection() {}
-  // Brackets the time in which a client that writes is connected. Another host can claim an exclusive volume after the
-  // last one, if that `has_finished`; otherwise the client is expected to connect again.
+  // Call before remove_connection() unless the client has closed the connection. It may then return with its caches, so
+  // a rollback refuses this gateway.
+  virtual void record_interruption() {}
+  // Brackets the time in which an NBD client that writes is connected. Another client can claim an exclusive volume
+  // after the last one, if that `has_finished`; otherwise the client is expected to connect again.
   virtual void add_writer() {}
   virtual void remove_writer(bool /*has_finished*/) {}
+  // Likewise for the connection of a guest. Call update_guest() first, and after each change of its activity.
+  virtual void update_guest(Claimant& /*guest*/) {}
+  virtual void remove_guest(Claimant& /*guest*/, bool /*has_finished*/) {}
   // Returns once the manager knows of the added connections, or an attempt to tell it has failed.
   virtual Task<> wait_for_attachment_report() { co_return; }
   // The ID of the latest rollback, or 0, in the contents that the connected clients have seen, if they have seen any.

@@ -16,7 +16,8 @@ struct VolumeSet {
   VolumeId next_id{};
   absl::btree_map<VolumeId, uint64_t> slot_blocks;  // Of those that have ever had a snapshot.
   absl::btree_map<VolumeId, std::string> holders;   // Of the exclusive ones. See proto::ExclusiveState.
-  absl::btree_set<VolumeId> retained_ids;           // See proto::VolumeRetention.
+  absl::btree_map<VolumeId, proto::HolderIdentity> holder_identities;
+  absl::btree_set<VolumeId> retained_ids;  // See proto::VolumeRetention.
   absl::btree_map<VolumeId, proto::VolumeRollback> rollbacks;
   uint64_t revision = 0;  // Of the catalog.
 

@@ -40,6 +40,9 @@ class TrafficReporter {
   void record_blocking_member(GrantId grant_id);
   void add_connection(VolumeId volume_id);
   void remove_connection(VolumeId volume_id);
+  // Both require a connection. See proto::ReportTrafficRequest.interrupted_volume_ids.
+  void record_interruption(VolumeId volume_id) { client_events_[volume_id] = {true, sequence_ + 1}; }
+  void record_writer(VolumeId volume_id) { client_events_[volume_id] = {false, sequence_ + 1}; }
   // See Volume.
   Task<> wait_for_attachment_report();
   // Sends the volumes' usage now instead of with the next batch.
@@ -55,6 +58,11 @@ class TrafficReporter {
     [[nodiscard]] TimePoint get_start_time() const {
       return end_time - std::chrono::microseconds(report.interval_us());
     }
+  };
+
+  struct ClientEvent {
+    bool is_interruption = false;
+    uint64_t sequence = 0;  // Of the first report that has it.
   };
 
   Task<> run_reports();
@@ -82,7 +90,8 @@ class TrafficReporter {
   double request_rate_ = 0;  // Within the budget, per second, in the previous report.
   std::set<GrantId> blocking_grant_ids_;
   std::map<VolumeId, uint32_t> connection_counts_;
-  bool has_traffic_ = false;  // The previous report had requests, or one is pending.
+  std::map<VolumeId, ClientEvent> client_events_;  // Kept while the volume has a connection, and until the delivery.
+  bool has_traffic_ = false;                       // The previous report had requests, or one is pending.
   bool is_report_urgent_ = false;
   bool was_delivered_ = true;                  // The latest report that has an outcome.
   std::deque<UndeliveredReport> undelivered_;  // Oldest first.

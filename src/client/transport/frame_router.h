@@ -96,6 +96,7 @@ struct GatewayContext {
   traffic::BudgetRegistry budgets;
   traffic::GatewayStages stages;
   uint64_t gateway_id = runtime.get_random().draw_id<uint64_t>();
+  uint64_t persistent_id = 0;  // See CatalogOptions.
   uint64_t fence_count = 0;
   // By gateway_id: when this gateway last deposed another one that had not handed over in time.
   absl::flat_hash_map<uint64_t, TimePoint> forced_takeover_times;

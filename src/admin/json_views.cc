@@ -211,7 +211,7 @@ Json make_json(const VolumeInfo& volume) {
                              volume.max_iops, volume.max_bandwidth);
   if (!volume.labels.empty()) document["labels"] = make_json(volume.labels);
   if (volume.source) {
-    document["source"] = format_source_name(volume);
+    if (!volume.source->volume_name().empty()) document["source"] = format_source_name(volume);
     document["source_state"] = format_source_state(volume);
   }
   if (volume.rollback) document["rollback"] = make_json(*volume.rollback);
@@ -329,7 +329,7 @@ std::string format_event_time(const proto::PoolEvent& event) {
 }
 
 std::string serialize_json(const Json& document) {
-  return document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  return document.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + "\n";
 }
 
 }  // namespace fedpool::admin

@@ -1,6 +1,5 @@
 #include "base/log.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <poll.h>
 #include <spdlog/logger.h>
@@ -11,15 +10,13 @@
 #include <climits>
 #include <mutex>
 
+#include "base/names.h"
+
 namespace fedpool {
 namespace {
 
 LogLevel minimum_level = LogLevel::kInfo;
 LogSink custom_sink;
-
-std::string escape_control_characters(const std::string& text) {
-  return absl::StrReplaceAll(absl::Utf8SafeCEscape(text), {{"\\'", "'"}, {"\\\"", "\""}});
-}
 
 // Drops the lines that standard error does not accept at once, so that a stalled reader cannot stop the event loop.
 class NonblockingSink final : public spdlog::sinks::base_sink<std::mutex> {
@@ -75,7 +72,8 @@ void set_log_sink(LogSink sink) { custom_sink = std::move(sink); }
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
   if (level < minimum_level) return;
-  const std::string line = escape_control_characters(fmt::vformat(format, arguments));
+  const std::string line =
+      escape_control_characters(absl::StrReplaceAll(fmt::vformat(format, arguments), {{"\\", "\\\\"}}));
   if (custom_sink) {
     custom_sink(level, line);
   } else {

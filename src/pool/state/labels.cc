@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/locale/encoding_utf.hpp>
 #include <map>
 
 #include "base/names.h"
@@ -19,10 +18,7 @@ constexpr size_t kMaxTotalBytes = 1024;
 Status validate_label(std::string_view key, const std::string& value) {
   if (const Status status = validate_name(key); !status.ok())
     return absl::InvalidArgumentError("a label has an invalid key: " + get_message(status));
-  if (value.size() <= kMaxValueBytes && std::ranges::none_of(value, absl::ascii_iscntrl) &&
-      boost::locale::conv::utf_to_utf<char>(value) == value) {
-    return absl::OkStatus();
-  }
+  if (value.size() <= kMaxValueBytes && is_printable_text(value)) return absl::OkStatus();
   return absl::InvalidArgumentError(fmt::format(
       "the value of label {} must be at most {} bytes of UTF-8 without control characters", key, kMaxValueBytes));
 }
@@ -65,8 +61,8 @@ Status check_label_conflicts(const LabelList& labels, const LabelList& requested
   for (const proto::Label& label : requested) {
     const auto stored = std::ranges::find(labels, label.key(), &proto::Label::key);
     if (stored != labels.end() && stored->value() != label.value())
-      return absl::AlreadyExistsError(
-          fmt::format("it already exists with the label {}={}", label.key(), stored->value()));
+      return absl::AlreadyExistsError(fmt::format("it already exists with the label {}={}", label.key(),
+                                                  escape_control_characters(stored->value())));
   }
   return absl::OkStatus();
 }
@@ -74,7 +70,8 @@ Status check_label_conflicts(const LabelList& labels, const LabelList& requested
 std::string format_labels(const LabelList& labels) {
   std::vector<std::string> items;
   for (const proto::Label& label : labels) items.push_back(label.key() + "=" + label.value());
-  return fmt::to_string(fmt::join(items, ", "));
+  // Version 0.5.0 has stored labels with some control characters.
+  return escape_control_characters(fmt::to_string(fmt::join(items, ", ")));
 }
 
 }  // namespace fedpool::pool

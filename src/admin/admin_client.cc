@@ -94,6 +94,16 @@ Status translate_manager_status(const Status& status) {
   return absl::IsUnknown(status) ? absl::UnavailableError(status.message()) : status;
 }
 
+// A tenant must not learn the names in another pool.
+void hide_foreign_sources(proto::PoolLayout& layout) {
+  for (proto::VolumeLayout& volume : *layout.mutable_volumes()) {
+    if (volume.source().pool_id() == 0) continue;
+    volume.mutable_source()->clear_pool_name();
+    volume.mutable_source()->clear_volume_name();
+    volume.mutable_source()->clear_snapshot_name();
+  }
+}
+
 // Splits "VOLUME" or "VOLUME/ID".
 std::pair<std::string, std::string> split_unique_id(const std::string& volume_name) {
   return absl::StrSplit(volume_name, absl::MaxSplits('/', 1));
@@ -307,6 +317,7 @@ Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string po
   FEDPOOL_CO_RETURN_IF_ERROR(check_scope(pool_name));
   Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(pool_name, std::move(selection));
   if (layout.ok()) FEDPOOL_CO_RETURN_IF_ERROR(check_scope(pool_name, layout->pool_id()));
+  if (layout.ok() && scope_) hide_foreign_sources(*layout);
   if (!absl::IsUnavailable(layout.status())) co_return layout;
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok() || !(co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front().is_deleting()) {

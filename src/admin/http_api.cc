@@ -13,6 +13,7 @@
 #include "admin/pool_scope.h"
 #include "admin/resources.h"
 #include "base/names.h"
+#include "base/tenant_message.h"
 
 namespace fedpool::admin {
 namespace {
@@ -222,8 +223,10 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, c
     }
     Result<HttpResponse> response = co_await call_route(
         route, {pool_admin ? *pool_admin : admin, cache, secret, stages, key_service, *names}, query, request.body);
-    if (!response.ok())
-      co_return make_error_response(get_http_status_code(response.status()), replace_flag_names(response.status()));
+    if (!response.ok()) {
+      const Status error = permission->pool ? redact_for_tenant(response.status()) : response.status();
+      co_return make_error_response(get_http_status_code(error), replace_flag_names(error));
+    }
     co_return *std::move(response);
   }
   if (allowed_methods.empty()) {

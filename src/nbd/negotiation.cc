@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "base/log.h"
 #include "base/names.h"
+#include "base/tenant_message.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::nbd {
@@ -251,7 +253,10 @@ Task<std::optional<Attachment>> Negotiation::handle_info() {
   }
   Result<Attachment> attachment = co_await open_export(std::string(export_name));
   if (!attachment.ok()) {
-    send_error(get_lookup_error(attachment.status()), get_message(attachment.status()));
+    const Status error = permitted_pool_ ? redact_for_tenant(attachment.status()) : attachment.status();
+    if (error.message() != attachment.status().message())
+      log_warning("refusing an attachment: {}", get_message(attachment.status()));
+    send_error(get_lookup_error(error), get_message(error));
     co_return std::nullopt;
   }
   send_reply(kReplyInfo, get_object_bytes(ExportInfo{.description = describe_export(*attachment)}));
@@ -285,7 +290,8 @@ Task<> Negotiation::handle_meta_context() {
   Result<Attachment> snapshot;
   if (is_snapshot_name(export_name)) {
     snapshot = co_await open_export(export_name);
-    if (!snapshot.ok()) co_return send_error(get_lookup_error(snapshot.status()), get_message(snapshot.status()));
+    if (!snapshot.ok())
+      co_return send_error(get_lookup_error(snapshot.status()), get_message(redact_for_tenant(snapshot.status())));
   }
   const auto send_context = [&](uint32_t context_id, std::string_view context) {
     send_reply(kReplyMetaContext, get_object_bytes(Big32(is_list ? 0 : context_id)), context);

@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <cstdio>
 #include <cstdlib>
 
@@ -14,7 +17,18 @@ int report_error(const Status& status, int exit_code) {
   return exit_code;
 }
 
+// A file that took the descriptor of a closed standard stream would receive the log. Writes to the substitute fail, as
+// they would on the closed descriptor.
+bool reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", O_RDONLY) != descriptor) return false;
+  }
+  return true;
+}
+
 int run_program(std::vector<std::string> words) {
+  if (!reserve_standard_descriptors())
+    return report_error(absl::ErrnoToStatus(errno, "cannot open /dev/null for a closed standard stream"), kExitFailure);
 #ifdef FEDPOOL_TEST_HOOKS
   if (const char* name = std::getenv("TEST_SWITCH_NAME")) test_hooks::get_switches().at(name) = true;
 #endif

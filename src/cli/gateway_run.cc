@@ -64,16 +64,29 @@ Task<Status> prune_keys(Session session) {
   co_return absl::OkStatus();
 }
 
+// If the process has reached its limit of tasks, calls `handle_failure`, and returns a future with that error.
+std::future<Status> start_async(auto function, auto handle_failure) {
+  try {
+    return std::async(std::launch::async, std::move(function));
+  } catch (const std::system_error& error) {
+    handle_failure();
+    return std::async(std::launch::deferred,
+                      [code = error.code().value()] { return absl::ErrnoToStatus(code, "cannot start a thread"); });
+  }
+}
+
 // Runs `function` with its own event loop and links. Its failure stops the process.
 std::future<Status> start_thread(const Session& parent, std::function<Task<Status>(Session)> function,
                                  rpc::PeerIdentity identity) {
-  return std::async(std::launch::async,
-                    [&arguments = parent.arguments, known_servers = parent.endpoint.get_known_servers(),
-                     function = std::move(function), identity = std::move(identity)] {
-                      Status status = run_session(arguments, function, identity, known_servers);
-                      if (!status.ok()) kill(getpid(), SIGTERM);
-                      return status;
-                    });
+  const auto stop_process = [] { kill(getpid(), SIGTERM); };
+  return start_async(
+      [&arguments = parent.arguments, known_servers = parent.endpoint.get_known_servers(),
+       function = std::move(function), identity = std::move(identity), stop_process] {
+        Status status = run_session(arguments, function, identity, known_servers);
+        if (!status.ok()) stop_process();
+        return status;
+      },
+      stop_process);
 }
 
 rpc::PeerIdentity make_gateway_identity(const Arguments& arguments) {
@@ -162,13 +175,16 @@ Result<std::future<Status>> start_vhost_listeners(const Arguments& arguments, Vo
     Mailbox& mailbox = mailboxes[router.get_thread_index(event.attachment->name)];
     mailbox.send_message(std::move(event));
   };
-  std::promise<bool> readiness;
-  std::future<bool> is_ready = readiness.get_future();
-  auto thread = std::async(std::launch::async, [&arguments, deliver_event, readiness = std::move(readiness)]() mutable {
-    Status status = run_vhost_listeners(arguments, deliver_event, [&] { readiness.set_value(true); });
-    if (!status.ok()) readiness.set_value(false);
-    return status;
-  });
+  const auto readiness = std::make_shared<std::promise<bool>>();
+  std::future<bool> is_ready = readiness->get_future();
+  const auto report_failure = [readiness] { readiness->set_value(false); };
+  auto thread = start_async(
+      [&arguments, deliver_event, readiness, report_failure] {
+        Status status = run_vhost_listeners(arguments, deliver_event, [&] { readiness->set_value(true); });
+        if (!status.ok()) report_failure();
+        return status;
+      },
+      report_failure);
   if (!is_ready.get()) return thread.get();
   return thread;
 }

@@ -3,16 +3,13 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <linux/magic.h>
-#include <sys/eventfd.h>
 #include <sys/file.h>
 #include <sys/vfs.h>
-
-#include <future>
-#include <thread>
 
 #include "base/directory_sync.h"
 #include "base/file_descriptor.h"
 #include "runtime/linux/acquire_with_retry.h"
+#include "runtime/linux/blocking_call.h"
 #include "server/host_record.h"
 
 namespace fedpool::cli {
@@ -87,40 +84,24 @@ class HostRecordFile final : public Device {
 
   Task<Result<Buffer>> read(uint64_t offset, size_t length) override {
     const auto bytes = std::make_shared<std::vector<uint8_t>>(length);
-    Task<Status> operation = run_on_thread([file = file_, offset, bytes] { return file->read_bytes(offset, *bytes); });
+    Task<Status> operation =
+        run_on_thread(runtime_, [file = file_, offset, bytes] { return file->read_bytes(offset, *bytes); });
     FEDPOOL_CO_RETURN_IF_ERROR(co_await operation);
     co_return Buffer::copy_from(*bytes);
   }
 
   // Every write is durable on completion.
   Task<Status> write(uint64_t offset, Buffer data, Durability /*durability*/) override {
-    return run_on_thread([file = file_, offset, bytes = std::vector(data.begin(), data.end())] {
+    return run_on_thread(runtime_, [file = file_, offset, bytes = std::vector(data.begin(), data.end())] {
       return file->write_bytes(offset, bytes);
     });
   }
 
   Task<Status> sync() override {
-    return run_on_thread([file = file_] { return file->sync_file(); });
+    return run_on_thread(runtime_, [file = file_] { return file->sync_file(); });
   }
 
  private:
-  Task<Status> run_on_thread(std::function<Status()> function) {
-    const auto event = std::make_shared<FileDescriptor>(eventfd(0, EFD_CLOEXEC));
-    if (!event->is_open()) co_return absl::ErrnoToStatus(errno, "cannot create an eventfd");
-    std::packaged_task<Status()> operation(std::move(function));
-    std::future<Status> status = operation.get_future();
-    try {
-      std::thread([event, operation = std::move(operation)]() mutable {
-        operation();
-        eventfd_write(event->get(), 1);
-      }).detach();
-    } catch (const std::system_error& error) {
-      co_return absl::ErrnoToStatus(error.code().value(), "cannot start a thread");
-    }
-    co_await runtime_.wait_until_readable(event->get());
-    co_return status.get();
-  }
-
   LinuxRuntime& runtime_;
   std::shared_ptr<RecordFile> file_;
 };

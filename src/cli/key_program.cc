@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -11,16 +10,20 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <thread>
+#include <mutex>
 
 #include "base/file_descriptor.h"
-#include "runtime/condition.h"
+#include "base/names.h"
+#include "runtime/linux/blocking_call.h"
+#include "runtime/timeout.h"
 
 namespace fedpool::cli {
 namespace {
 
 constexpr Duration kProgramTimeout = 10s;
-constexpr Duration kExitPollInterval = 2ms;
+// Bounds the threads that wait for a hung file system.
+constexpr int64_t kMaxThreadCount = 256;
+constexpr Duration kThreadPollInterval = 20ms;
 constexpr size_t kMinSecretLength = 32;
 constexpr size_t kMaxOutputBytes = 64 * kMiB;
 constexpr size_t kMaxErrorBytes = 500;
@@ -54,12 +57,57 @@ Result<pid_t> spawn_program(std::vector<std::string> words, int output_descripto
 std::string read_prefix(const FileDescriptor& file, size_t max_bytes) {
   std::string text(std::min<size_t>(lseek(file.get(), 0, SEEK_END), max_bytes), '\0');
   text.resize(std::max<ssize_t>(pread(file.get(), text.data(), text.size(), 0), 0));
-  return std::string(absl::StripAsciiWhitespace(text));
+  absl::StripAsciiWhitespace(&text);  // A copy would leave a secret in freed memory.
+  return text;
 }
+
+// One run of the program, shared by the event loop and the thread that waits for it. Even its start can block, because
+// posix_spawnp() returns only once the program's file is open.
+class ProgramRun {
+ public:
+  // Fails with the cause as its message.
+  Status run_until_exit(std::vector<std::string> words) {
+    if (!output_.is_open() || !errors_.is_open()) return absl::UnavailableError("no file descriptor is free");
+    const Result<pid_t> process_id = spawn_program(std::move(words), output_.get(), errors_.get());
+    FEDPOOL_RETURN_IF_ERROR(process_id.status());
+    set_group_id(*process_id);
+    // The process keeps its ID until kill_program() can no longer use it.
+    siginfo_t exit_info{};
+    while (waitid(P_PID, *process_id, &exit_info, WEXITED | WNOWAIT) != 0 && errno == EINTR) continue;
+    set_group_id(0);
+    int wait_status = -1;
+    waitpid(*process_id, &wait_status, 0);
+    if (wait_status == 0) return absl::OkStatus();
+    const std::string message = escape_control_characters(read_prefix(errors_, kMaxErrorBytes));
+    return absl::UnavailableError(message.empty() ? "it has printed no error" : message);
+  }
+
+  // Also applies to a program that starts later.
+  void kill_program() {
+    const std::scoped_lock lock(mutex_);
+    is_cancelled_ = true;
+    if (group_id_ != 0) kill(-group_id_, SIGKILL);
+  }
+
+  [[nodiscard]] std::string read_output() const { return read_prefix(output_, kMaxOutputBytes); }
+
+ private:
+  void set_group_id(pid_t group_id) {
+    const std::scoped_lock lock(mutex_);
+    group_id_ = group_id;
+    if (is_cancelled_ && group_id_ != 0) kill(-group_id_, SIGKILL);
+  }
+
+  FileDescriptor output_{memfd_create("key-output", MFD_CLOEXEC)};
+  FileDescriptor errors_{memfd_create("key-errors", MFD_CLOEXEC)};
+  std::mutex mutex_;
+  pid_t group_id_ = 0;
+  bool is_cancelled_ = false;
+};
 
 }  // namespace
 
-std::unique_ptr<KeyProgram> KeyProgram::create(Runtime& runtime, const Arguments& arguments) {
+std::unique_ptr<KeyProgram> KeyProgram::create(LinuxRuntime& runtime, const Arguments& arguments) {
   if (!arguments.contains("--key-command")) return nullptr;
   return std::make_unique<KeyProgram>(runtime, arguments.get_text("--key-command"));
 }
@@ -69,26 +117,18 @@ Task<Result<std::string>> KeyProgram::run_program(std::vector<std::string> words
   const auto make_error = [&](const std::string& cause) {
     return absl::UnavailableError(fmt::format("the key command `{}` has failed: {}", fmt::join(words, " "), cause));
   };
-  const FileDescriptor output(memfd_create("key-output", MFD_CLOEXEC));
-  const FileDescriptor errors(memfd_create("key-errors", MFD_CLOEXEC));
-  if (!output.is_open() || !errors.is_open()) co_return make_error("no file descriptor is free");
-  const Result<pid_t> process_id = spawn_program(words, output.get(), errors.get());
-  if (!process_id.ok()) co_return make_error(get_message(process_id.status()));
-  // A program in uninterruptible sleep must not block the event loop.
-  absl::Cleanup kill_program = [group_id = *process_id] {
-    kill(-group_id, SIGKILL);
-    std::thread([group_id] { waitpid(group_id, nullptr, 0); }).detach();
+  const auto run_on_free_thread = [&]() -> Task<Result<std::string>> {
+    while (thread_token_.use_count() > kMaxThreadCount) co_await sleep_for(runtime_, kThreadPollInterval);
+    const auto run = std::make_shared<ProgramRun>();
+    const absl::Cleanup kill_program = [&] { run->kill_program(); };
+    std::function<Status()> function = [run, words, token = thread_token_] { return run->run_until_exit(words); };
+    const Status status = co_await run_on_thread(runtime_, std::move(function));
+    if (!status.ok()) co_return make_error(get_message(status));
+    co_return run->read_output();
   };
-  const TimePoint deadline = runtime_.get_time() + kProgramTimeout;
-  int wait_status = -1;
-  while (waitpid(*process_id, &wait_status, WNOHANG) == 0) {
-    if (runtime_.get_time() >= deadline) co_return make_error(fmt::format("no exit within {} s", kProgramTimeout / 1s));
-    co_await sleep_for(runtime_, kExitPollInterval);
-  }
-  std::move(kill_program).Cancel();
-  if (wait_status == 0) co_return read_prefix(output, kMaxOutputBytes);
-  const std::string message = absl::Utf8SafeCEscape(read_prefix(errors, kMaxErrorBytes));
-  co_return make_error(message.empty() ? "it has printed no error" : message);
+  auto output = co_await run_with_timeout(runtime_, kProgramTimeout, run_on_free_thread());
+  if (!output) co_return make_error(fmt::format("no exit within {} s", kProgramTimeout / 1s));
+  co_return *std::move(output);
 }
 
 Task<Status> KeyProgram::create_key(std::string key_id) {

@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "encryption/key_service.h"
-#include "runtime/runtime.h"
+#include "runtime/linux_runtime.h"
 
 namespace fedpool::cli {
 
@@ -10,10 +10,10 @@ namespace fedpool::cli {
 // code but 0 fails with kUnavailable and the program's standard error. A cancelled call kills the program.
 class KeyProgram final : public encryption::KeyService {
  public:
-  KeyProgram(Runtime& runtime, std::string program) : runtime_(runtime), program_(std::move(program)) {}
+  KeyProgram(LinuxRuntime& runtime, std::string program) : runtime_(runtime), program_(std::move(program)) {}
 
   // Returns null without --key-command.
-  static std::unique_ptr<KeyProgram> create(Runtime& runtime, const Arguments& arguments);
+  static std::unique_ptr<KeyProgram> create(LinuxRuntime& runtime, const Arguments& arguments);
 
   Task<Status> create_key(std::string key_id) override;
   Task<Result<std::string>> get_secret(std::string key_id) override;
@@ -24,8 +24,10 @@ class KeyProgram final : public encryption::KeyService {
   // Returns the standard output without surrounding white space.
   Task<Result<std::string>> run_program(std::vector<std::string> words);
 
-  Runtime& runtime_;
+  LinuxRuntime& runtime_;
   std::string program_;
+  // Each thread of a call holds a reference, also after a timeout.
+  std::shared_ptr<int> thread_token_ = std::make_shared<int>();
 };
 
 Parameter make_key_command_parameter(bool is_required);

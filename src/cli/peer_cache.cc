@@ -5,13 +5,12 @@
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 
-#include <future>
-
 #include "base/checksum.h"
 #include "base/log.h"
 #include "cli/files.h"
 #include "membership/fleet_client.h"
 #include "runtime/condition.h"
+#include "runtime/linux/blocking_call.h"
 
 namespace fedpool::cli {
 namespace {
@@ -38,10 +37,17 @@ std::vector<Address> read_cache(const Path& path) {
   return absl::StrSplit(absl::StripPrefix(*text, "\xEF\xBB\xBF"), absl::ByAnyChar(" \t\r\n,"), absl::SkipEmpty());
 }
 
-void write_cache(const Path& path, const std::vector<Address>& addresses) {
-  Status status = path.has_parent_path() ? make_directory(path.parent_path()) : absl::OkStatus();
-  if (status.ok()) status = replace_file(path, fmt::format("{}\n", fmt::join(addresses, "\n")));
-  if (!status.ok()) log_warning("a restart will need a server of --join; set --peer-cache: {}", get_message(status));
+// Another thread writes the file, because its file system may be on a volume of this gateway. If no thread can be
+// started, `stored_addresses` stay as they are, and the next poll repeats the call.
+Task<> write_cache(LinuxRuntime& runtime, Path path, std::vector<Address> addresses,
+                   std::vector<Address>& stored_addresses) {
+  const Status thread_status = co_await run_on_thread(runtime, [path, addresses] {
+    Status status = path.has_parent_path() ? make_directory(path.parent_path()) : absl::OkStatus();
+    if (status.ok()) status = replace_file(path, fmt::format("{}\n", fmt::join(addresses, "\n")));
+    if (!status.ok()) log_warning("a restart will need a server of --join; set --peer-cache: {}", get_message(status));
+    return absl::OkStatus();
+  });
+  if (thread_status.ok()) stored_addresses = std::move(addresses);
 }
 
 }  // namespace
@@ -64,8 +70,7 @@ Task<> follow_cluster_servers(Session session) {
   membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
   const Path path = get_cache_path(session.arguments);
   std::vector<Address> stored_addresses = read_cache(path);
-  // Another thread writes the file, because its file system may be on a volume of this gateway.
-  std::future<void> pending_write;
+  TaskScope pending_write;
 
   // The join addresses take precedence, because they may now belong to another cluster than the cached ones.
   if (const auto record = co_await fleet.get_cluster_record();
@@ -86,10 +91,8 @@ Task<> follow_cluster_servers(Session session) {
     std::vector<Address> addresses;
     known_servers.append_addresses(addresses);
     std::ranges::sort(addresses);
-    if (addresses == stored_addresses) continue;
-    if (pending_write.valid() && pending_write.wait_for(0s) != std::future_status::ready) continue;
-    stored_addresses = std::move(addresses);
-    pending_write = std::async(std::launch::async, write_cache, path, stored_addresses);
+    if (addresses != stored_addresses && pending_write.is_empty())
+      pending_write.spawn(write_cache(session.runtime, path, std::move(addresses), stored_addresses));
   }
 }
 

@@ -256,7 +256,7 @@ Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration du
 
 Task<Status> AdminClient::remove_server(std::string server_name) { return remove_servers({std::move(server_name)}); }
 
-Task<Result<std::vector<std::string>>> AdminClient::remove_selection(ServerSelection selection) {
+Task<Result<std::vector<ServerRemoval>>> AdminClient::remove_selection(ServerSelection selection) {
   std::vector<std::string> names = selection.names;
   if (selection.has_group()) {
     const Result<ServerRecords> records = co_await list_group(fleet_, selection);
@@ -264,11 +264,20 @@ Task<Result<std::vector<std::string>>> AdminClient::remove_selection(ServerSelec
     for (const proto::ServerRecord& record : *records) {
       // A name may also be in use on another host.
       selection.names.push_back(format_server_id(record.server()));
-      if (std::ranges::count(names, record.server().name()) == 0) names.push_back(record.server().name());
+      names.push_back(record.server().name());
     }
   }
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await remove_servers(selection.names));
-  co_return names;
+  Result<std::vector<ServerRemoval>> removals = co_await remove_identities(selection.names);
+  FEDPOOL_CO_RETURN_IF_ERROR(removals.status());
+  std::vector<ServerRemoval> merged;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const ServerRemoval& removal = (*removals)[index];
+    auto entry = std::ranges::find(merged, names[index], &ServerRemoval::name);
+    if (entry == merged.end()) entry = merged.insert(entry, {names[index], {}, true});
+    entry->server_ids.insert(removal.server_ids.begin(), removal.server_ids.end());
+    entry->is_successor_running &= removal.is_successor_running;
+  }
+  co_return merged;
 }
 
 Task<Result<std::vector<proto::ServerRef>>> AdminClient::remove_unused_servers(std::vector<proto::ServerRef> servers) {
@@ -294,15 +303,23 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::remove_unused_servers(s
 }
 
 Task<Status> AdminClient::remove_servers(std::vector<std::string> server_names) {
+  co_return (co_await remove_identities(std::move(server_names))).status();
+}
+
+Task<Result<std::vector<ServerRemoval>>> AdminClient::remove_identities(std::vector<std::string> server_names) {
+  std::vector<ServerRemoval> removals(server_names.size());
   std::vector<ServerId> server_ids;
   Status status;
   co_await run_in_parallel(runtime_, server_names.size(), kRemovalWindowSize, [&](size_t index) -> Task<> {
-    const Result<std::set<ServerId>> identities = co_await resolver_.find_removable_identities(server_names[index]);
-    status.Update(identities.status());
-    if (identities.ok()) server_ids.insert(server_ids.end(), identities->begin(), identities->end());
+    const Result<ServerRemoval> removal = co_await resolver_.find_removable_identities(server_names[index]);
+    status.Update(removal.status());
+    if (!removal.ok()) co_return;
+    removals[index] = *removal;
+    server_ids.insert(server_ids.end(), removal->server_ids.begin(), removal->server_ids.end());
   });
   FEDPOOL_CO_RETURN_IF_ERROR(status);
-  co_return co_await fleet_.remove_servers(server_ids);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await fleet_.remove_servers(server_ids));
+  co_return removals;
 }
 
 }  // namespace fedpool::admin

@@ -130,7 +130,7 @@ Task<Result<proto::ServerRef>> ServerResolver::find_running_server(std::string s
   co_return running.front();
 }
 
-Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::string server_name) {
+Task<Result<ServerRemoval>> ServerResolver::find_removable_identities(std::string server_name) {
   const Result<std::vector<proto::ServerRecord>> records =
       co_await fleet_.find_servers_by_name(server_name, /*finds_replaced_disks=*/true);
   if (!records.ok() && !absl::IsNotFound(records.status())) co_return records.status();
@@ -144,7 +144,8 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
     if (!record.offer().clone_address().empty())
       servers.emplace_back(record.server()).set_address(record.offer().clone_address());
   }
-  std::set<ServerId> server_ids;
+  ServerRemoval removal{server_name};
+  bool is_draining = false;
   ServerList candidates;  // Those that the operator may mean.
   bool may_lose_data = false;
   for (const auto& [server, is_running] : co_await probe_identities(servers)) {
@@ -152,20 +153,23 @@ Task<Result<std::set<ServerId>>> ServerResolver::find_removable_identities(std::
       const auto drain = co_await get_drain_status(server);
       const bool is_drained = drain.ok() && drain->is_drained();
       const bool is_successor = std::ranges::all_of(servers, std::bind_front(membership::may_be_successor, server));
-      if (is_successor && !is_drained && !(drain.ok() && drain->is_draining())) continue;
+      const bool is_unfinished = !is_drained && drain.ok() && drain->is_draining();
+      is_draining |= is_unfinished;
+      removal.is_successor_running |= !is_drained;
+      if (is_successor && !is_drained && !is_unfinished) continue;
       if (is_drained) {
         FEDPOOL_CO_RETURN_IF_ERROR(co_await check_single_process(server, servers));
-        server_ids.insert(get_server_id(server));
+        removal.server_ids.insert(get_server_id(server));
       }
     } else {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_silence(server));
-      server_ids.insert(get_server_id(server));
+      removal.server_ids.insert(get_server_id(server));
       may_lose_data |= std::ranges::count(holders, server.server_id(), &proto::ServerRef::server_id) > 0;
     }
     candidates.push_back(server);
   }
   if (may_lose_data) FEDPOOL_CO_RETURN_IF_ERROR(check_single_address(server_name, candidates));
-  if (!server_ids.empty()) co_return server_ids;
+  if (!removal.server_ids.empty() && !is_draining) co_return removal;
   FEDPOOL_CO_RETURN_IF_ERROR(records.status());
   co_return absl::FailedPreconditionError(
       fmt::format("server '{}' is running and not drained: drain it first", server_name));

@@ -29,6 +29,12 @@ Result<std::vector<proto::ServerRecord>> select_servers(const std::vector<proto:
 // Finds the identities that an operator means by a server's name or ID. A name is only a label: a replaced disk leaves
 // an identity with the same name, and two hosts may have been given one. Each method fails with kFailedPrecondition,
 // and lists the IDs, instead of choosing between hosts.
+struct ServerRemoval {
+  std::string name;
+  std::set<ServerId> server_ids;
+  bool is_successor_running = false;  // Only former disks of a server are removed, and its present one stays.
+};
+
 class ServerResolver {
  public:
   // The references must outlive the resolver.
@@ -38,8 +44,9 @@ class ServerResolver {
 
   // Fails with kUnavailable if no identity answers.
   Task<Result<proto::ServerRef>> find_running_server(std::string server_name);
-  // Returns the identities that are drained, or answer neither the caller nor other servers. Fails if there is none.
-  Task<Result<std::set<ServerId>>> find_removable_identities(std::string server_name);
+  // Returns the identities that are drained, or answer neither the caller nor other servers. Fails if there is none,
+  // or if the running one still drains.
+  Task<Result<ServerRemoval>> find_removable_identities(std::string server_name);
   // Returns whether the directory or a reachable pool refers to this identity.
   Task<bool> is_referenced(proto::ServerRef server);
   // Returns those of `servers` that neither answer nor are referenced. Fails unless every pool's references are known.

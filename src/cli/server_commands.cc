@@ -92,9 +92,18 @@ Task<Status> set_maintenance(Session session) {
 Task<Status> remove_servers(Session session) {
   const Result<admin::ServerSelection> selection = get_selection(session.arguments);
   if (!selection.ok()) co_return selection.status();
-  const Result<std::vector<std::string>> names = co_await session.admin.remove_selection(*selection);
-  if (!names.ok()) co_return names.status();
-  for (const std::string& name : *names) print_line("Server {} removed", name);
+  const Result<std::vector<admin::ServerRemoval>> removals = co_await session.admin.remove_selection(*selection);
+  if (!removals.ok()) co_return removals.status();
+  for (const admin::ServerRemoval& removal : *removals) {
+    if (!removal.is_successor_running) {
+      print_line("Server {} removed", removal.name);
+      continue;
+    }
+    for (const ServerId server_id : removal.server_ids) {
+      print_line("Former disk {:016x} of server {} removed; the server still runs, so keep its present disk",
+                 to_number(server_id), removal.name);
+    }
+  }
   co_return absl::OkStatus();
 }
 

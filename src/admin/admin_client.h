@@ -11,6 +11,7 @@
 #include "base/export_name.h"
 #include "directory/cluster_init.h"
 #include "directory/directory_client.h"
+#include "encryption/destruction_proofs.h"
 #include "encryption/key_audit.h"
 #include "membership/fleet_client.h"
 #include "pool/pool.pb.h"
@@ -216,8 +217,8 @@ class AdminClient {
   // Removes those of `servers` that do not answer, and to which neither the directory nor a pool refers. Returns them.
   // Fails with kUnavailable, and removes none, while a pool has no manager, is unavailable or may be unregistered.
   Task<Result<std::vector<proto::ServerRef>>> remove_unused_servers(std::vector<proto::ServerRef> servers);
-  // As remove_servers(), for every identity of a group too. Returns the names.
-  Task<Result<std::vector<std::string>>> remove_selection(ServerSelection selection);
+  // As remove_servers(), for every identity of a group too. Returns one entry per name.
+  Task<Result<std::vector<ServerRemoval>>> remove_selection(ServerSelection selection);
   // Asserts that the disks of these running servers were not restored from a copy. Confirms none if one is not found.
   // Otherwise it confirms all that it can, and fails if one refuses or does not answer.
   Task<Status> confirm_servers(std::vector<std::string> server_names);
@@ -310,8 +311,10 @@ class AdminClient {
   Task<Result<std::vector<std::string>>> list_credentials(std::string pool_name);
 
   Task<Result<std::vector<encryption::KeyInfo>>> audit_keys(encryption::KeyService& keys, bool destroys_leftovers) {
-    return encryption::audit_keys(runtime_, endpoint_, directory_, keys, destroys_leftovers);
+    return encryption::audit_keys(runtime_, endpoint_, fleet_, directory_, keys, destroys_leftovers);
   }
+  // Permits a restored cluster to destroy keys.
+  Task<Status> adopt_keys() { return encryption::claim_key_ownership(runtime_, endpoint_, fleet_); }
 
   // Returns those that have contacted a running server within 30 s, or have an attached volume.
   Task<Result<std::vector<GatewayInfo>>> list_gateways();
@@ -349,6 +352,7 @@ class AdminClient {
   // Deletes a clone that `outcome` reports as created if the source's manager refuses it.
   Task<Status> hold_foreign_source(std::string pool_name, std::string volume_name, proto::VolumeSource source,
                                    CreateOutcome outcome, std::string* warning);
+  Task<Result<std::vector<ServerRemoval>>> remove_identities(std::vector<std::string> server_names);
   Task<Status> check_target_change(std::string pool_name, TargetChange change);
   // Fails with kAlreadyExists if one of them has another value.
   Task<Status> add_pool_labels(std::string pool_name, pool::LabelList labels);

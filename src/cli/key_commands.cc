@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "cli/commands.h"
 #include "cli/key_program.h"
+#include "cli/output.h"
 
 namespace fedpool::cli {
 namespace {
@@ -25,6 +26,12 @@ Task<Status> audit_keys(Session session) {
   });
   if (open_count == 0 || !kDestroysLeftovers) co_return absl::OkStatus();
   co_return absl::UnavailableError(fmt::format("{} of {} keys are leftovers or unknown", open_count, keys->size()));
+}
+
+Task<Status> adopt_keys(Session session) {
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.adopt_keys());
+  print_line("This cluster now destroys the keys of the volumes that it deletes");
+  co_return absl::OkStatus();
 }
 
 }  // namespace
@@ -66,7 +73,12 @@ CommandGroup make_key_commands() {
                        "known to be in use.",
             .example = "--key-command /usr/libexec/fedpool/fedpool-key-directory",
             .parameters = parameters,
-            .run = run_in_session<audit_keys<true>>}}};
+            .run = run_in_session<audit_keys<true>>},
+           {.name = "adopt",
+            .summary = "Let a restored cluster destroy keys",
+            .details = "A cluster that has started without its host records keeps the keys of deleted volumes, because "
+                       "its original may need them. Run this once no other cluster uses the key service.",
+            .run = run_in_session<adopt_keys>}}};
 }
 
 }  // namespace fedpool::cli

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/shared_registry.h"
 #include "client/pool_finder.h"
 #include "client/snapshot/pool_poller.h"
 #include "client/snapshot/rollback_task.h"
@@ -11,6 +12,7 @@
 #include "encryption/volume_key.h"
 #include "pool/snapshots/rollback_commands.h"
 #include "pool/state/retention.h"
+#include "runtime/batched_call.h"
 #include "runtime/parallel.h"
 #include "runtime/step_queue.h"
 
@@ -270,10 +272,16 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     if (!volume.ok()) co_return volume;
     FEDPOOL_CO_RETURN_IF_ERROR(pool::check_not_retained(name.pool_name, *lookup.volume));
     if (!(*volume)->lacks_cipher()) co_return volume;
-    auto cipher = co_await encryption::open_cipher(gateway_.runtime, gateway_.endpoint, key_service_,
-                                                   lookup.pool->get_layout(), *lookup.volume, request_timeout_);
-    if (!cipher.ok()) co_return cipher.status();
-    if ((*volume)->lacks_cipher()) (*volume)->set_cipher(*std::move(cipher));
+    const auto load_cipher = [&]() -> Task<Status> {
+      if (!(*volume)->lacks_cipher()) co_return absl::OkStatus();
+      auto cipher = co_await encryption::open_cipher(gateway_.runtime, gateway_.endpoint, directory_, key_service_,
+                                                     lookup.pool->get_layout(), *lookup.volume, request_timeout_);
+      if (cipher.ok()) (*volume)->set_cipher(*std::move(cipher));
+      co_return cipher.status();
+    };
+    const auto key_calls = key_calls_.acquire_value(volume->get());
+    if (!*key_calls) key_calls->emplace(gateway_.runtime);
+    FEDPOOL_CO_RETURN_IF_ERROR(*co_await (*key_calls)->call(load_cipher));
     co_return volume;
   }
 
@@ -330,6 +338,10 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     while (true) {
       co_await sleep_for(gateway_.runtime, kEvictionInterval);
       std::erase_if(volumes_, is_unused);
+      // A volume yields its claim for as long as no manager answers, which must not keep its key in memory.
+      for (const auto& [name, volume] : volumes_) {
+        if (volume.use_count() <= 1) volume->clear_cipher();
+      }
       std::erase_if(sources_, [](const auto& entry) { return entry.second.expired(); });
       std::erase_if(pollers_, [](const auto& entry) { return entry.second.is_idle(); });
       pools_.evict_unused_pools();
@@ -350,6 +362,8 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
   std::map<uint64_t, CachedAddress> addresses_;                                            // By server_id.
   // Of clones, by the volume's unique ID and the snapshot_id.
   std::map<std::pair<std::string, uint64_t>, std::weak_ptr<StripedSnapshot>> sources_;
+  // Concurrent attachments of a volume share the calls of the key service.
+  SharedRegistry<const StripedVolume*, std::optional<BatchedCall<Status>>> key_calls_;
   StepQueue map_steps_{gateway_.runtime};
   std::map<PoolId, PoolPoller> pollers_;
   TaskScope tasks_;

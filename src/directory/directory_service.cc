@@ -168,12 +168,14 @@ class DirectoryReplica final : public consensus::StateMachine {
 class Service final : public DirectoryService {
  public:
   Service(Runtime& runtime, rpc::Endpoint& endpoint, membership::Membership& membership, consensus::GroupHost& host,
-          store::MetadataStore& metadata, std::vector<Address> join_addresses)
+          store::MetadataStore& metadata, std::vector<Address> join_addresses,
+          std::function<Task<Status>()> handle_new_cluster)
       : runtime_(runtime),
         membership_(membership),
         host_(host),
         metadata_(metadata),
-        join_addresses_(std::move(join_addresses)) {
+        join_addresses_(std::move(join_addresses)),
+        handle_new_cluster_(std::move(handle_new_cluster)) {
     registrations_.push_back(
         host.register_kind(consensus::GroupKind::kDirectory, [this, &endpoint](consensus::Group& group) {
           return std::make_unique<DirectoryReplica>(runtime_, endpoint, group, membership_);
@@ -364,7 +366,10 @@ class Service final : public DirectoryService {
       const bool is_new_cluster = membership_.get_cluster_record().cluster_id() == 0;
       const consensus::GroupId group_id = get_next_group_id(membership_.get_cluster_record(), request.attempt_id());
       FEDPOOL_CO_RETURN_IF_ERROR(co_await host_.create_group(group_id, consensus::GroupKind::kDirectory, "", {}, {}));
-      if (is_new_cluster) raise_protocol_version(membership_, membership_.list_known_servers());
+      if (is_new_cluster) {
+        raise_protocol_version(membership_, membership_.list_known_servers());
+        if (handle_new_cluster_) FEDPOOL_CO_RETURN_IF_ERROR(co_await handle_new_cluster_());
+      }
     }
     // A server that lost its cluster identifier in a crash could join another cluster.
     FEDPOOL_CO_RETURN_IF_ERROR(co_await membership_.wait_for_cluster_save());
@@ -383,6 +388,7 @@ class Service final : public DirectoryService {
   consensus::GroupHost& host_;
   store::MetadataStore& metadata_;
   std::vector<Address> join_addresses_;
+  std::function<Task<Status>()> handle_new_cluster_;
   uint64_t reserved_attempt_id_ = 0;
   TimePoint reservation_time_;
   bool is_creating_ = false;
@@ -394,8 +400,10 @@ class Service final : public DirectoryService {
 std::unique_ptr<DirectoryService> start_directory_service(Runtime& runtime, rpc::Endpoint& endpoint,
                                                           membership::Membership& membership,
                                                           consensus::GroupHost& host, store::MetadataStore& metadata,
-                                                          std::vector<Address> join_addresses) {
-  return std::make_unique<Service>(runtime, endpoint, membership, host, metadata, std::move(join_addresses));
+                                                          std::vector<Address> join_addresses,
+                                                          std::function<Task<Status>()> handle_new_cluster) {
+  return std::make_unique<Service>(runtime, endpoint, membership, host, metadata, std::move(join_addresses),
+                                   std::move(handle_new_cluster));
 }
 
 }  // namespace fedpool::directory

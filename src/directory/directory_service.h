@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -14,10 +15,12 @@ class DirectoryService {
   virtual ~DirectoryService() = default;
 };
 
-// `join_addresses` are those of the server. The references must outlive the result.
+// `join_addresses` are those of the server. `handle_new_cluster` runs once this server has founded a cluster, and may
+// be null. The references must outlive the result.
 std::unique_ptr<DirectoryService> start_directory_service(Runtime& runtime, rpc::Endpoint& endpoint,
                                                           membership::Membership& membership,
                                                           consensus::GroupHost& host, store::MetadataStore& metadata,
-                                                          std::vector<Address> join_addresses);
+                                                          std::vector<Address> join_addresses,
+                                                          std::function<Task<Status>()> handle_new_cluster = nullptr);
 
 }  // namespace fedpool::directory

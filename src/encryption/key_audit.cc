@@ -5,6 +5,7 @@
 
 #include "base/export_name.h"
 #include "consensus/leader_client.h"
+#include "encryption/destruction_proofs.h"
 #include "pool/keys.pb.h"
 #include "runtime/parallel.h"
 
@@ -17,10 +18,11 @@ constexpr size_t kPoolWindowSize = 8;
 using KeysByVolume = std::map<VolumeId, KeyInfo*>;
 
 // Fails with the reason of the keys that it leaves unknown.
-Task<Status> classify_keys(Runtime& runtime, rpc::Endpoint& endpoint, directory::DirectoryClient& directory,
-                           PoolId pool_id, const KeysByVolume& keys) {
+Task<Status> classify_keys(Runtime& runtime, rpc::Endpoint& endpoint, membership::FleetClient& fleet,
+                           directory::DirectoryClient& directory, PoolId pool_id, const KeysByVolume& keys) {
   const Result<proto::PoolRef> pool = co_await directory.find_pool_by_id(pool_id);
   if (absl::IsNotFound(pool.status())) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await confirm_pool_tombstone(runtime, endpoint, fleet, pool_id));
     for (const auto& [volume_id, key] : keys) key->state = KeyInfo::State::kLeftover;
   }
   FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
@@ -43,7 +45,7 @@ Task<Status> classify_keys(Runtime& runtime, rpc::Endpoint& endpoint, directory:
 
 }  // namespace
 
-Task<Result<std::vector<KeyInfo>>> audit_keys(Runtime& runtime, rpc::Endpoint& endpoint,
+Task<Result<std::vector<KeyInfo>>> audit_keys(Runtime& runtime, rpc::Endpoint& endpoint, membership::FleetClient& fleet,
                                               directory::DirectoryClient& directory, KeyService& keys,
                                               bool destroys_leftovers) {
   Result<std::vector<std::string>> key_ids = co_await keys.list_key_ids();
@@ -61,12 +63,16 @@ Task<Result<std::vector<KeyInfo>>> audit_keys(Runtime& runtime, rpc::Endpoint& e
   }
   const std::vector<std::pair<PoolId, KeysByVolume>> pools(keys_by_pool.begin(), keys_by_pool.end());
   co_await run_in_parallel(runtime, pools.size(), kPoolWindowSize, [&](size_t index) -> Task<> {
-    const Status status = co_await classify_keys(runtime, endpoint, directory, pools[index].first, pools[index].second);
+    const Status status =
+        co_await classify_keys(runtime, endpoint, fleet, directory, pools[index].first, pools[index].second);
+    std::optional<Status> ownership;
     for (const auto& entry : pools[index].second) {
       KeyInfo& key = *entry.second;
       if (key.state == KeyInfo::State::kUnknown) key.reason = get_message(status);
       if (key.state != KeyInfo::State::kLeftover || !destroys_leftovers) continue;
-      const Status destruction = co_await keys.destroy_key(key.key_id);
+      if (!ownership) ownership = co_await check_key_ownership(runtime, endpoint, fleet);
+      Status destruction = *ownership;
+      if (destruction.ok()) destruction = co_await keys.destroy_key(key.key_id);
       key.reason = get_message(destruction);
       if (destruction.ok()) key.state = KeyInfo::State::kDestroyed;
     }

@@ -2,6 +2,7 @@
 
 #include "directory/directory_client.h"
 #include "encryption/key_service.h"
+#include "membership/fleet_client.h"
 
 namespace fedpool::encryption {
 
@@ -20,8 +21,8 @@ struct KeyInfo {
 };
 
 // Compares the keys of `keys` with the cluster's volumes, and with `destroys_leftovers` destroys those whose deletion
-// no tolerated fault can undo. The result is sorted by key_id.
-Task<Result<std::vector<KeyInfo>>> audit_keys(Runtime& runtime, rpc::Endpoint& endpoint,
+// no tolerated fault can undo, unless the cluster may be a restored copy. The result is sorted by key_id.
+Task<Result<std::vector<KeyInfo>>> audit_keys(Runtime& runtime, rpc::Endpoint& endpoint, membership::FleetClient& fleet,
                                               directory::DirectoryClient& directory, KeyService& keys,
                                               bool destroys_leftovers);
 

@@ -19,6 +19,9 @@ class KeyService {
   virtual Task<Result<std::string>> get_secret(std::string key_id) = 0;
   virtual Task<Status> destroy_key(std::string key_id) = 0;
   virtual Task<Result<std::vector<std::string>>> list_key_ids() = 0;
+
+  // The ID of a key that the service has had, or empty. It spares open_cipher() a listing.
+  std::string known_key_id;
 };
 
 }  // namespace fedpool::encryption

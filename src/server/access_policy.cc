@@ -31,7 +31,7 @@ bool is_gateway_method(uint32_t method_id) {
       is_one_of<proto::GetPoolStatusRequest, proto::RelayPoolStatusRequest, proto::ListPoolEventsRequest,
                 proto::GetDrainStatusRequest, proto::GetPoolSloRequest, proto::ListAttachmentsRequest,
                 proto::GetUsageRequest, proto::GetStoredBytesRequest, proto::ListGatewaysRequest,
-                proto::ClassifyVolumesRequest>(method_id);
+                proto::ClassifyVolumesRequest, proto::GetKeyOwnershipRequest>(method_id);
   const bool is_task_runner = is_one_of<proto::PollTasksRequest, proto::FinishTaskRequest>(method_id);
   return is_data_path || is_task_runner || is_lookup || is_monitoring;
 }

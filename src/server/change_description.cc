@@ -5,6 +5,7 @@
 #include "base/names.h"
 #include "directory/directory.pb.h"
 #include "membership/gateway_access.h"
+#include "pool/keys.pb.h"
 #include "pool/recovery.pb.h"
 #include "pool/snapshots/snapshots.pb.h"
 #include "pool/writers.pb.h"
@@ -25,6 +26,8 @@ Description describe_request(const proto::SetDrainRequest& request) {
 }
 
 Description describe_request(const proto::ConfirmDiskRequest& /*request*/) { return "server confirm"; }
+
+Description describe_request(const proto::ClaimKeyOwnershipRequest& /*request*/) { return "key adopt"; }
 
 Description describe_request(const proto::SetMaintenanceRequest& request) {
   if (request.rack().empty() && request.server_ids().empty()) return std::nullopt;
@@ -176,7 +179,7 @@ Description describe_change(uint32_t method_id, ByteSpan body, const PoolNameLoo
                       proto::SetVolumeRequest, proto::DeleteVolumeRequest, proto::IssueCredentialRequest,
                       proto::RevokeCredentialRequest, proto::ConfirmDiskRequest, proto::RecoverPoolRequest,
                       proto::SetMaintenanceRequest, proto::ReleaseVolumeRequest, proto::RestoreVolumeRequest,
-                      proto::FlattenVolumeRequest, proto::RollBackVolumeRequest>();
+                      proto::FlattenVolumeRequest, proto::RollBackVolumeRequest, proto::ClaimKeyOwnershipRequest>();
   const auto describer = kDescribers.find(method_id);
   return describer == kDescribers.end() ? std::nullopt : describer->second(body, get_pool_name);
 }

@@ -40,6 +40,8 @@ class StripedVolume final : public Volume, public MapHolder {
   [[nodiscard]] bool lacks_cipher() const { return is_encrypted_ && !cipher_; }
   // Requires lacks_cipher().
   void set_cipher(std::unique_ptr<encryption::BlockCipher> cipher) { cipher_ = std::move(cipher); }
+  // Requires that no tenant has the volume or a snapshot of it open.
+  void clear_cipher() { cipher_.reset(); }
   [[nodiscard]] const encryption::BlockCipher* get_cipher() const { return cipher_.get(); }
   // Ignores a map that is not larger.
   void grow_map(VolumeMap map);

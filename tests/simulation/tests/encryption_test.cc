@@ -34,6 +34,9 @@ class Encryption : public testing::Test {
   PoolId pool_id_ = cluster_.create_pool({.is_encrypted = true});
   admin::AdminClient& admin_ = cluster_.get_admin();
   MemoryKeyService& keys_ = cluster_.get_keys();
+  directory::DirectoryClient directory_{cluster_.get_admin_process(),
+                                        cluster_.get_admin_endpoint(),
+                                        {cluster_.get_servers().front().get_options().listen_address}};
 };
 
 TEST_F(Encryption, OnlyNewAttachmentsNeedTheKeyService) {
@@ -59,7 +62,7 @@ TEST_F(Encryption, MissingKeyIsNotCreatedForLayoutFromBeforeItsRegistration) {
   keys_.secrets.clear();
   EXPECT_THAT(open_volume(1), has_error(StatusCode::kUnavailable, "there is no key"));
   const auto cipher = cluster_.run_task(encryption::open_cipher(
-      cluster_.get_admin_process(), cluster_.get_admin_endpoint(), &keys_, stale, stale.volumes(0), 10s));
+      cluster_.get_admin_process(), cluster_.get_admin_endpoint(), directory_, &keys_, stale, stale.volumes(0), 10s));
   EXPECT_THAT(cipher.status(), has_error(StatusCode::kUnavailable, "there is no key"));
   EXPECT_TRUE(keys_.secrets.empty());
 }
@@ -71,8 +74,8 @@ TEST_F(Encryption, OneOfTwoConcurrentKeyServicesWins) {
   size_t success_count = 0;
   SimulatedProcess& process = cluster_.get_admin_process();
   cluster_.run_task(run_in_parallel(process, 2, 2, [&](size_t index) -> Task<> {
-    const auto cipher = co_await encryption::open_cipher(process, cluster_.get_admin_endpoint(), &services.at(index),
-                                                         layout, layout.volumes(0), 10s);
+    const auto cipher = co_await encryption::open_cipher(process, cluster_.get_admin_endpoint(), directory_,
+                                                         &services.at(index), layout, layout.volumes(0), 10s);
     success_count += cipher.ok() ? 1 : 0;
   }));
   EXPECT_EQ(services[0].secrets.size() + services[1].secrets.size(), 2);

@@ -14,6 +14,7 @@
 #include "replication/replica_service.h"
 #include "server/access_policy.h"
 #include "server/gateway_contacts.h"
+#include "server/key_ownership.h"
 #include "server/name_guard.h"
 #include "server/rollback_detector.h"
 #include "shaper/store_pacing.h"
@@ -68,11 +69,7 @@ class StorageServer final : public Server {
       : runtime_(runtime),
         options_(fill_defaults(std::move(options))),
         incarnation_(runtime.get_random().draw_id<Incarnation>()),
-        offer_timer_(runtime, [this] {
-          reviewed_keys_ = options_.secret.get_keys();
-          secondary_secret_peer_ = endpoint_->review_links().secondary_key_peer.substr(0, kMaxNameLength);
-          publish_offer();
-        }) {}
+        review_timer_(runtime, [this] { review_periodically(); }) {}
 
   Task<Status> start(Device& device) {
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.name));
@@ -111,7 +108,7 @@ class StorageServer final : public Server {
     ref_.set_host_record_id(detector_->get_host_record_id());
     // There is no suspension point from here on, so no peer sees a server with only some of its methods.
     FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane(*write_surcharge));
-    co_return start_control_plane();
+    co_return start_control_plane(is_new_disk);
   }
 
   Task<> prepare_shutdown() override {
@@ -195,7 +192,7 @@ class StorageServer final : public Server {
     return absl::OkStatus();
   }
 
-  Status start_control_plane() {
+  Status start_control_plane(bool is_new_disk) {
     runtime_.reset_longest_step();  // No request has waited for the recovery of the store.
     auto membership = membership::start_membership(runtime_, *endpoint_, *store_, options_.secret,
                                                    {.server = ref_,
@@ -211,8 +208,12 @@ class StorageServer final : public Server {
                                            }});
     group_host_ =
         consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_, detector_->get_evidence());
+    key_ownership_.emplace(
+        runtime_, *endpoint_, *membership_, *store_,
+        KeyOwnership::Options{store_->get_server_id(), detector_->get_host_record_id(), !is_new_disk});
     directory_service_ = directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, *store_,
-                                                            options_.join_addresses);
+                                                            options_.join_addresses,
+                                                            [this] { return key_ownership_->claim_ownership(); });
     directory_.emplace(runtime_, *endpoint_, options_.advertised_address);
     auction_.emplace(runtime_, *endpoint_, *membership_);
     context_.emplace(runtime_, *endpoint_, *membership_, *monitor_, *group_host_, *auction_, *directory_,
@@ -240,6 +241,7 @@ class StorageServer final : public Server {
           co_return proto::ConfirmDiskRequest::Response();
         });
     publish_offer();
+    review_timer_.start_at(runtime_.get_next_tick(kOfferInterval));
     if (detector_->has_recorded_rollback()) tasks_.spawn(erase_rollback_after_catch_up());
     if (options_.trusts_host_record) tasks_.spawn(trust_host_record_after_delay());
     return absl::OkStatus();
@@ -353,7 +355,14 @@ class StorageServer final : public Server {
     membership_->publish_offer(offer);
     const uint64_t capacity_bytes = offer.advertised_capacity_bytes();
     agent_->check_device(static_cast<double>(store_->get_used_bytes()) / static_cast<double>(capacity_bytes));
-    offer_timer_.start_at(runtime_.get_next_tick(kOfferInterval));
+  }
+
+  // Nothing else starts review_timer_, so no event can postpone a revocation.
+  void review_periodically() {
+    review_timer_.start_at(runtime_.get_next_tick(kOfferInterval));
+    reviewed_keys_ = options_.secret.get_keys();
+    secondary_secret_peer_ = endpoint_->review_links().secondary_key_peer.substr(0, kMaxNameLength);
+    publish_offer();
   }
 
   Runtime& runtime_;
@@ -380,6 +389,7 @@ class StorageServer final : public Server {
   std::unique_ptr<health::PeerMonitor> monitor_;
   std::unique_ptr<pool::TaskRunner> task_runner_;
   std::unique_ptr<consensus::GroupHost> group_host_;
+  std::optional<KeyOwnership> key_ownership_;
   std::unique_ptr<directory::DirectoryService> directory_service_;
   std::optional<DirectoryAdapter> directory_;
   std::optional<market::Auction> auction_;
@@ -392,7 +402,7 @@ class StorageServer final : public Server {
   std::vector<rpc::Registration> server_registrations_;
   std::optional<NameGuard> name_guard_;
   rpc::Registration confirm_registration_;
-  Timer offer_timer_;
+  Timer review_timer_;
   TaskScope tasks_;
 };
 

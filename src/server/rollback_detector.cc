@@ -43,6 +43,12 @@ void truncate_history(proto::DiskHistory& history, int length) {
   history.set_is_truncated(true);
 }
 
+// No later confirmation covers any but the newest incarnation of `history`.
+void exclude_earlier_incarnations(proto::DiskHistory& history) {
+  history.mutable_address_checksums()->Truncate(1);
+  history.mutable_address_checksums()->Resize(history.incarnations_size(), 0);
+}
+
 // A mirrored incarnation is not the newest one if its successor was killed before it had updated the mirror.
 bool is_among_newest(const proto::DiskHistory& history, uint32_t count, uint64_t incarnation) {
   return incarnation != 0 && std::ranges::count(history.incarnations() | std::views::take(count), incarnation) > 0;
@@ -72,12 +78,17 @@ Task<> RollbackDetector::start() {
   const proto::DiskHistory previous = load_history(store_);
   const uint64_t position = store_.get_recovered_position();
   const bool is_behind_memory = is_behind_mirror(previous, position, memory[kIncarnationIndex], memory[kPositionIndex]);
-  const bool is_continued = !is_behind_memory && is_latest_in_boot(previous);
   const bool is_behind_record = is_behind_mirror(previous, position, record_.incarnation(), record_.position()) &&
                                 !FEDPOOL_PLANTED_BUG("server.ignore_host_record");
+  // A process that could not open the memory, such as one of another user, is known only to the record.
+  const bool is_memory_outdated =
+      is_behind_record || (previous.keeps_host_record() && record_.incarnation() != 0 &&
+                           !is_among_newest(previous, kMaxHistoryLength, record_.incarnation()));
+  const bool is_continued = !is_behind_memory && !is_memory_outdated && is_latest_in_boot(previous);
+  const bool is_old = !is_continued && (is_behind_memory || is_behind_record || record_.is_rolled_back());
   if (is_continued) {
     FEDPOOL_COVER("server.disk_continued");
-  } else if (is_behind_memory || is_behind_record || record_.is_rolled_back()) {
+  } else if (is_old) {
     FEDPOOL_COVER("server.old_disk_detected");
     if (!is_behind_memory) FEDPOOL_COVER("server.old_disk_detected_by_host_record");
     log_warning("the disk is not as server_id={:016x} last left it on this host; it will catch up from its peers",
@@ -92,7 +103,9 @@ Task<> RollbackDetector::start() {
   const bool is_match = memory[kVerdictIndex] == kUnknown && matches_host_record(previous);
   memory[kIncarnationIndex] = is_continued ? previous.incarnations(0) : 0;
   record_.set_record_id(choose_host_record_id(previous, is_continued));
+  has_lost_host_record_ = previous.host_record_id() != 0 && previous.host_record_id() != record_.record_id();
   extend_history(previous, is_continued, is_match);
+  if (is_old || has_lost_host_record_) exclude_earlier_incarnations(history_);
   update_evidence();
 
   // The next commit may make an old disk match the record, and claims that a record exists, so the record comes first.
@@ -177,9 +190,6 @@ void RollbackDetector::extend_history(const proto::DiskHistory& previous, bool i
   history_.add_incarnations(to_number(options_.incarnation));
   history_.add_address_checksums(compute_crc32c(to_bytes(options_.address)) ^ options_.host_id);
   history_.MergeFrom(previous);
-  if (previous.host_record_id() != 0 && previous.host_record_id() != record_.record_id()) {
-    std::fill(history_.mutable_address_checksums()->begin() + 1, history_.mutable_address_checksums()->end(), 0);
-  }
   history_.set_continued_count(extend_count(previous.continued_count(), is_continued));
   history_.set_matched_count(extend_count(previous.matched_count(), is_continued || is_match));
   history_.set_host_record_id(record_.record_id());

@@ -35,7 +35,7 @@ class RollbackDetector {
   void trust_host_record();
   // Whether the host record marks the disk as old for later boots too.
   [[nodiscard]] bool has_recorded_rollback() const { return record_.is_rolled_back(); }
-  // Call once every member has caught up. The evidence keeps the verdict until the next reboot.
+  // Call once every member and every Raft replica has caught up. The evidence keeps the verdict until the next reboot.
   Task<> erase_recorded_rollback();
   // Returns once the host record covers every completed commit, or has_host_record() is false.
   Task<> sync_host_record() { return writer_.sync_record(); }
@@ -43,6 +43,8 @@ class RollbackDetector {
   // The reference stays valid, and follows confirm_disk() and trust_host_record().
   [[nodiscard]] const proto::DiskEvidence& get_evidence() const { return evidence_; }
   [[nodiscard]] bool has_host_record() const { return writer_.get_status().ok(); }
+  // Whether this start has found the disk without the host record that it had.
+  [[nodiscard]] bool has_lost_host_record() const { return has_lost_host_record_; }
   // See proto::ServerRef.
   [[nodiscard]] uint32_t get_host_record_id() const { return record_.record_id(); }
   // Whether later processes of this server on this host will know of this one.
@@ -71,6 +73,7 @@ class RollbackDetector {
   proto::DiskHistory history_;
   proto::HostRecord record_;
   proto::DiskEvidence evidence_;
+  bool has_lost_host_record_ = false;
   HostRecordWriter writer_;
   TaskScope history_commits_;
 };

@@ -260,7 +260,7 @@ class StorageServer final : public Server {
 
   // A permanent verdict would prevent the resumption and `server confirm` after every later reboot.
   Task<> erase_rollback_after_catch_up() {
-    while (!are_grants_current() || FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
+    while (!has_caught_up() || FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
       co_await sleep_for(runtime_, kCatchUpPollInterval);
     }
     co_await detector_->erase_recorded_rollback();

@@ -1,0 +1,15 @@
+# A confirmation covered the old disk of a voter
+
+**Found by** a model-run tester. A voter without grants was detected as old, and rebooted again. `server confirm` then accepted
+it, it elected a manager without a commit, and a volume with acknowledged writes disappeared.
+
+**Cause.** The verdict left the host record once all grants were current, which ignored the Raft replicas. A confirmation then
+covered every incarnation of the history, also those from before the rollback.
+
+**Fix.** The verdict also waits for the Raft replicas. Independently, a start that finds its disk old clears the addresses of all
+earlier incarnations, so that no confirmation ever covers them. That holds for any state that refers to an incarnation, whenever
+the verdict ends.
+
+**Cost.** `server confirm` refuses such a disk for as long as one of its groups cannot recover.
+
+**Tests.** `OldDiskVerdict.OutlastsARebootWhileARaftReplicaRecovers`, `NoLaterConfirmationCoversAnIncarnationBeforeTheRollback`.

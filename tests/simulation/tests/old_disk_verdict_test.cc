@@ -1,0 +1,77 @@
+// Neither outdated shared memory nor a later confirmation lets an old disk pass as current.
+
+#include "base/disk_evidence.h"
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+// A pool with one copy on three servers. `voter_` has no grant.
+class OldDiskVerdict : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster_.write_block(pool_id_, 0, make_block(1)));
+    cluster_.advance_time(20s);
+    for (SimulatedServer& server : cluster_.get_servers()) {
+      if (server.get_instance()->get_ledger().get_grants().empty()) voter_ = &server;
+    }
+    ASSERT_NE(voter_, nullptr);
+  }
+
+  const proto::DiskEvidence& start_voter() {
+    voter_->start();
+    EXPECT_TRUE(cluster_.wait_until([&] { return voter_->is_serving(); }, 15s));
+    return voter_->get_instance()->get_disk_evidence();
+  }
+
+  // Returns the incarnation of the old disk.
+  Incarnation reboot_voter_with_old_disk() {
+    const Incarnation incarnation = voter_->get_instance()->get_incarnation();
+    const DiskImage image = voter_->get_device().get_image();
+    EXPECT_OK(cluster_.run_task(voter_->get_instance()->get_store().commit_metadata({{"test/key", "value"}})));
+    cluster_.advance_time(3s);
+    voter_->crash(CrashKind::kPowerLoss);
+    voter_->get_device().restore_image(image);
+    EXPECT_TRUE(start_voter().is_rolled_back());
+    cluster_.advance_time(20s);
+    voter_->crash(CrashKind::kPowerLoss);
+    return incarnation;
+  }
+
+  LoadedCluster cluster_{{.rack_count = 3, .servers_per_rack = 1}};
+  PoolId pool_id_ = cluster_.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
+  SimulatedServer* voter_ = nullptr;
+};
+
+TEST_F(OldDiskVerdict, HostRecordOverrulesMemoryThatHasMissedAProcess) {
+  voter_->crash();
+  const DiskImage image = voter_->get_device().get_image();
+  std::map<uint64_t, HostMemoryPtr> other_memory;
+  voter_->get_process().swap_host_memory(other_memory);
+  start_voter();
+  cluster_.advance_time(3s);
+  voter_->crash();
+  voter_->get_process().swap_host_memory(other_memory);
+  voter_->get_device().restore_image(image);
+  const proto::DiskEvidence& evidence = start_voter();
+  EXPECT_TRUE(evidence.is_rolled_back());
+  EXPECT_EQ(evidence.continued_incarnations_size(), 1);
+}
+
+TEST_F(OldDiskVerdict, OutlastsARebootWhileARaftReplicaRecovers) {
+  cluster_.get_network().isolate({&voter_->get_process()});
+  reboot_voter_with_old_disk();
+  EXPECT_TRUE(start_voter().is_rolled_back());
+  EXPECT_THAT(voter_->get_instance()->confirm_disk(), has_error(absl::StatusCode::kFailedPrecondition));
+}
+
+TEST_F(OldDiskVerdict, NoLaterConfirmationCoversAnIncarnationBeforeTheRollback) {
+  const Incarnation incarnation = reboot_voter_with_old_disk();
+  const proto::DiskEvidence& evidence = start_voter();
+  ASSERT_OK(voter_->get_instance()->confirm_disk());
+  EXPECT_EQ(evidence.continued_incarnations_size(), 2);
+  EXPECT_FALSE(continues_incarnation(evidence, incarnation));
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

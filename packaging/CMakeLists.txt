@@ -12,7 +12,7 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/completion.bash DESTINATION usr/share/
         RENAME fedpool)
 install(FILES fedpool.toml DESTINATION etc/fedpool)
 install(FILES fedpool-gateway.service fedpool-server@.service DESTINATION lib/systemd/system)
-install(FILES 70-fedpool.rules DESTINATION lib/udev/rules.d)
+install(FILES 61-fedpool-signatures.rules 70-fedpool.rules DESTINATION lib/udev/rules.d)
 install(PROGRAMS fedpool-key-directory DESTINATION usr/libexec/fedpool)
 install(FILES alerts.yml DESTINATION usr/share/fedpool)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION usr/share/doc/fedpool OPTIONAL)

@@ -102,6 +102,13 @@ Status prepare_new_device(const std::string& path, const Arguments& arguments) {
   return error ? absl::ErrnoToStatus(error.value(), "cannot remove " + profile_path.string()) : absl::OkStatus();
 }
 
+// Refuses a device with a label of the store and a foreign signature before `end_offset`.
+Status check_labelled_device(const std::string& path, uint64_t end_offset) {
+  const Status status = check_no_foreign_signature(path, end_offset);
+  // The search fails at an unreadable block, which the store tolerates.
+  return absl::IsFailedPrecondition(status) ? status : absl::OkStatus();
+}
+
 // A data file that has grown since it was formatted matches both of its sizes.
 Status check_file_capacity(const Arguments& arguments, const std::string& path, uint64_t file_bytes,
                            uint64_t formatted_bytes) {
@@ -184,9 +191,7 @@ Result<std::unique_ptr<Device>> open_server_device(LinuxRuntime& runtime, const 
   FEDPOOL_RETURN_IF_ERROR(check_memory_limit(arguments, *label ? (*label)->size_bytes : (*device)->get_size_bytes()));
   // `wipefs` does not erase a superblock, and most formats then overwrite only its first copy.
   if (*label && (*label)->is_damaged) {
-    // The search fails at an unreadable block, which the store tolerates.
-    Status status = check_no_foreign_signature(options.path, (*label)->data_offset);
-    if (absl::IsFailedPrecondition(status)) return status;
+    FEDPOOL_RETURN_IF_ERROR(check_labelled_device(options.path, (*label)->data_offset));
   }
   if (!*label) FEDPOOL_RETURN_IF_ERROR(prepare_new_device(options.path, arguments));
   return device;
@@ -206,7 +211,9 @@ Result<std::unique_ptr<Device>> open_log_device(LinuxRuntime& runtime, const Arg
   FEDPOOL_RETURN_IF_ERROR(device.status());
   const Result<bool> has_label = runtime.run(store::has_log_label(**device));
   FEDPOOL_RETURN_IF_ERROR(has_label.status());
-  if (!*has_label) FEDPOOL_RETURN_IF_ERROR(check_no_foreign_signature(path));
+  // A new format may leave a copy of the label intact. The blocks after the labels may be tenant data.
+  FEDPOOL_RETURN_IF_ERROR(*has_label ? check_labelled_device(path, store::to_byte_count(store::kLogLabelCount))
+                                     : check_no_foreign_signature(path));
   return device;
 }
 

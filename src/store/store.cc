@@ -9,6 +9,7 @@
 #include "store/format/log_label.h"
 #include "store/index/index_reader.h"
 #include "store/journal/commit_pipeline.h"
+#include "store/scrambled_device.h"
 #include "store/state_recovery.h"
 
 namespace fedpool::store {
@@ -44,6 +45,11 @@ Status validate_write(const BlockWrite& write) {
   return absl::OkStatus();
 }
 
+StoreOptions replace_log_device(StoreOptions options, Device* log_device) {
+  options.log_device = log_device;
+  return options;
+}
+
 static_assert(kMaxLogDeviceBytes <= to_byte_count(kMaxLogBlocks));
 
 class DeviceStore final : public Store {
@@ -55,7 +61,9 @@ class DeviceStore final : public Store {
         is_newly_formatted_(is_newly_formatted),
         keyed_checksum_(superblock.checksum_key),
         state_(std::move(state)),
-        pipeline_(scheduler, device, geometry_, superblock, *state_, std::move(options)),
+        devices_(device, options.log_device, superblock),
+        pipeline_(scheduler, devices_.get_data_device(), geometry_, superblock, *state_,
+                  replace_log_device(std::move(options), devices_.get_log_device())),
         index_reader_(scheduler, state_->index, pipeline_.get_page_loader()) {}
 
   [[nodiscard]] ServerId get_server_id() const override { return server_id_; }
@@ -220,6 +228,7 @@ class DeviceStore final : public Store {
   const bool is_newly_formatted_;
   const KeyedChecksum keyed_checksum_;
   const std::unique_ptr<StoreState> state_;
+  ScrambledDevices devices_;
   CommitPipeline pipeline_;
   IndexReader index_reader_;
 };
@@ -236,7 +245,7 @@ Task<Result<std::optional<StoreLabel>>> read_label(Device& device) {
 }
 
 Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device, StoreOptions options) {
-  const Result<std::optional<Superblock>> existing = co_await read_superblock(device);
+  Result<std::optional<Superblock>> existing = co_await read_superblock(device);
   FEDPOOL_CO_RETURN_IF_ERROR(existing.status());
   const uint64_t device_bytes = *existing ? (*existing)->device_bytes : device.get_size_bytes();
   if (device_bytes < device.get_size_bytes()) {
@@ -249,13 +258,17 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   FEDPOOL_CO_RETURN_IF_ERROR(co_await check_log_device(options.log_device, superblock));
   Result<std::unique_ptr<StoreState>> state;
   if (existing->has_value()) {
-    state = co_await recover_state(runtime, device, options.log_device, superblock, options.memory_limit_bytes);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await scramble_plain_blocks(device, options.log_device, superblock));
+    *existing = superblock;
+    ScrambledDevices devices(device, options.log_device, superblock);
+    state = co_await recover_state(runtime, devices.get_data_device(), devices.get_log_device(), superblock,
+                                   options.memory_limit_bytes);
     FEDPOOL_CO_RETURN_IF_ERROR(state.status());
   } else {
     state = std::make_unique<StoreState>(compute_geometry(device_bytes), options.memory_limit_bytes);
     superblock.server_id = runtime.get_random().draw_id<ServerId>();
+    superblock.scrambling_progress = ScramblingProgress::make_complete();
   }
-  const JournalKey previous_key = superblock.log_block_count > 0 ? superblock.journal_key : JournalKey{};
   if (options.log_device != nullptr && superblock.log_block_count == 0) {
     superblock.log_block_count =
         std::min({options.log_device->get_size_bytes(), device_bytes, kMaxLogDeviceBytes}) / kBlockBytes -
@@ -264,9 +277,11 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   // The new key invalidates whatever the previous run wrote past the end of its journal.
   runtime.fill_secure_random(superblock.journal_key);
   if ((superblock.required_features & kKeyedChecksumsFeature) == 0) superblock.checksum_key = superblock.journal_key;
+  if (superblock.scrambling_key == SecretKey{}) superblock.scrambling_key = superblock.journal_key;
   superblock.format_version = kFormatVersion;
   superblock.required_features = kSupportedFeatures;
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_labels(device, options.log_device, superblock, previous_key));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_labels(device, options.log_device, superblock, *existing));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await scramble_plain_blocks(device, options.log_device, superblock));
   co_return std::make_unique<DeviceStore>(runtime, device, superblock, !existing->has_value(), *std::move(state),
                                           std::move(options));
 }

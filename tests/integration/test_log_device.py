@@ -2,6 +2,8 @@
 
 import os
 import random
+import struct
+import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -11,6 +13,7 @@ from harness.fleet import Fleet, run_fleet
 from harness.waiting import wait_until
 
 BLOCK_BYTES = 4096
+SECTOR_BYTES = 512
 VOLUME_BYTES = 8 << 20
 
 
@@ -34,6 +37,17 @@ def add_log_devices(fleet: Fleet) -> dict[str, Path]:
 def expect_refusal(fleet: Fleet, name: str, message: str) -> None:
     with pytest.raises(RuntimeError, match=message):
         fleet.start_processes(name)
+
+
+def has_scrambled_block(path: Path, data: bytes) -> bool:
+    """All sectors are scrambled with one pad, so their differences are those of `data`."""
+
+    def compute_differences(block: bytes) -> int:
+        return int.from_bytes(block[SECTOR_BYTES:]) ^ int.from_bytes(block[:-SECTOR_BYTES])
+
+    contents = path.read_bytes()
+    blocks = [contents[offset : offset + BLOCK_BYTES] for offset in range(0, len(contents), BLOCK_BYTES)]
+    return data not in blocks and compute_differences(data) in map(compute_differences, blocks)
 
 
 def test_added_log_devices_lower_the_cost_and_keep_writes_across_kills(fleet: Fleet) -> None:
@@ -61,7 +75,7 @@ def test_added_log_devices_lower_the_cost_and_keep_writes_across_kills(fleet: Fl
             handle.pwrite(data, offset)
             expected[offset : offset + BLOCK_BYTES] = data
         fleet.kill_processes(*paths)
-        assert sum(data in path.read_bytes() for path in paths.values()) >= 3
+        assert sum(has_scrambled_block(path, data) for path in paths.values()) >= 3
         fleet.start_processes(*paths)
         fleet.wait_for_healthy_pool("pool")
         assert handle.pread(VOLUME_BYTES, 0) == expected
@@ -87,4 +101,21 @@ def test_server_refuses_every_log_device_but_its_own(fleet: Fleet) -> None:
         path.write_bytes(wrong_contents)
         expect_refusal(fleet, name, message)
     path.write_bytes(contents)
+    fleet.start_processes(name)
+
+
+def test_server_refuses_its_log_device_under_a_new_format(fleet: Fleet) -> None:
+    name, path = add_log_devices(fleet).popitem()
+    fleet.stop_processes(name)
+    contents = path.read_bytes()
+
+    subprocess.run(["/sbin/mkswap", "--quiet", path], check=True, capture_output=True)
+    swap_area = path.read_bytes()
+    # A partitioning tool that keeps the boot code leaves both copies of the label intact.
+    partition_table = contents[:446] + struct.pack("<4xB3xII48xH", 0x83, 2048, 2048, 0xAA55) + contents[SECTOR_BYTES:]
+    for foreign_contents, signature in [(swap_area, "swap"), (partition_table, "dos")]:
+        path.write_bytes(foreign_contents)
+        expect_refusal(fleet, name, f"signature of type {signature}")
+        assert path.read_bytes() == foreign_contents
+    path.write_bytes(bytes(BLOCK_BYTES) + contents[BLOCK_BYTES:])
     fleet.start_processes(name)

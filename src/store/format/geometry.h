@@ -3,16 +3,19 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <vector>
 
 #include "base/units.h"
 
 namespace fedpool::store {
 
 // Version 2 keeps two copies of each journal page on all but small devices, version 3 adds packed blocks, version 4
-// index pages, and version 5 wide addresses and links. Opening a device converts it to the latest version.
+// index pages, version 5 wide addresses, links and log devices, and version 6 scrambled blocks. Opening a device
+// converts it to the latest version.
 inline constexpr uint32_t kMinFormatVersion = 1;
 inline constexpr uint32_t kMinPagedFormatVersion = 4;
-inline constexpr uint32_t kFormatVersion = 5;
+inline constexpr uint32_t kMinLogDeviceFormatVersion = 5;
+inline constexpr uint32_t kFormatVersion = 6;
 
 // The index of a block on the device. Address 0 holds a superblock, so it also stands for "no data".
 using BlockAddress = uint64_t;
@@ -91,6 +94,8 @@ struct Geometry {
   [[nodiscard]] BlockRun get_block_region() const {
     return {data.address, std::max(data.get_end(), log.get_end()) - data.address};
   }
+  // Returns the addresses of the blocks that a BlockScrambler changes, in ascending order.
+  [[nodiscard]] std::vector<BlockRun> list_scrambled_runs() const;
   // Returns how many blocks stay free beside the capacity and the retained blocks.
   [[nodiscard]] uint64_t get_spare_blocks() const;
   [[nodiscard]] uint64_t get_page_count() const { return journal.block_count / page_copy_count; }

@@ -95,10 +95,16 @@ Task<Status> check_log_device(Device* log_device, const Superblock& superblock) 
       fmt::format("the log device has size_bytes={}, but the disk uses {}", log_device->get_size_bytes(), min_bytes));
 }
 
-Task<Status> write_labels(Device& data_device, Device* log_device, Superblock& superblock, JournalKey previous_key) {
+Task<Status> write_labels(Device& data_device, Device* log_device, Superblock& superblock,
+                          std::optional<Superblock> previous) {
   if (log_device == nullptr) co_return co_await write_superblock(data_device, superblock);
-  LogLabel label{
-      .server_id = superblock.server_id, .journal_key = superblock.journal_key, .previous_key = previous_key};
+  LogLabel label{.server_id = superblock.server_id, .journal_key = superblock.journal_key};
+  if (previous && previous->log_block_count > 0) {
+    // It may be a failed write in a cache. The label is about to lose the key of the durable superblock.
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(data_device, *previous));
+    superblock.revision = previous->revision;
+    label.previous_key = previous->journal_key;
+  }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_log_label(*log_device, label));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(data_device, superblock));
   label.previous_key = label.journal_key;

@@ -14,7 +14,8 @@ Task<Result<bool>> has_log_label(Device& log_device);
 Task<Status> check_log_device(Device* log_device, const Superblock& superblock);
 
 // Writes `superblock`, which has a new journal key, and the label, so that both match after a crash at any point.
-// `previous_key` is the one on the data device, or zero if that does not name `log_device` yet.
-Task<Status> write_labels(Device& data_device, Device* log_device, Superblock& superblock, JournalKey previous_key);
+// `previous` is the superblock that was read from the data device, if any.
+Task<Status> write_labels(Device& data_device, Device* log_device, Superblock& superblock,
+                          std::optional<Superblock> previous);
 
 }  // namespace fedpool::store

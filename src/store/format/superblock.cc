@@ -44,7 +44,7 @@ Status check_compatibility(const Superblock& superblock, uint64_t device_bytes) 
         fmt::format("the store was formatted with size_bytes={}, but the device has size_bytes={}",
                     superblock.device_bytes, device_bytes));
   }
-  if (superblock.log_block_count > (superblock.format_version == kFormatVersion ? kMaxLogBlocks : 0)) {
+  if (superblock.log_block_count > (superblock.format_version >= kMinLogDeviceFormatVersion ? kMaxLogBlocks : 0)) {
     return absl::DataLossError(
         fmt::format("the superblock is corrupt: it names log_block_count={}", superblock.log_block_count));
   }

@@ -30,6 +30,25 @@ struct CheckpointLocation {
   uint64_t end_position = 0;
 };
 
+// The unit that a device writes atomically.
+inline constexpr size_t kSectorBytes = 512;
+
+// The state of the conversion of an older format by scramble_plain_blocks().
+struct ScramblingProgress {
+  static constexpr uint64_t kMaxStepBlocks = 256;
+
+  // The blocks before it are converted, and those after it are not.
+  BlockRun step;
+  // The lowest bit of each sector of `step` before the conversion. Scrambling inverts it in each sector that it
+  // changes.
+  std::array<uint8_t, kMaxStepBlocks * kBlockBytes / kSectorBytes / 8> plain_bits{};
+
+  static ScramblingProgress make_complete() { return {.step = {UINT64_MAX, 0}}; }
+  [[nodiscard]] bool is_complete() const { return step.address == UINT64_MAX; }
+  [[nodiscard]] bool get_plain_bit(size_t index) const { return (plain_bits[index / 8] >> index % 8 & 1) != 0; }
+  void set_plain_bit(size_t index) { plain_bits[index / 8] |= 1 << index % 8; }
+};
+
 // The root of the on-disk state. It lies within one sector, so a write of it cannot be torn.
 struct Superblock {
   std::array<char, 16> magic{};
@@ -47,11 +66,15 @@ struct Superblock {
   // For the checksums of data blocks. It is the journal key of the run that has set kKeyedChecksumsFeature.
   SecretKey checksum_key{};
   uint64_t log_block_count = 0;  // See Geometry::log.
+  // See BlockScrambler. It is the journal key of the first run with format 6, and zero before that.
+  SecretKey scrambling_key{};
+  ScramblingProgress scrambling_progress;
 
   [[nodiscard]] Geometry compute_geometry() const {
     return store::compute_geometry(device_bytes, format_version, log_block_count);
   }
 };
+static_assert(sizeof(Superblock) <= kSectorBytes);
 
 // Returns the latest intact copy, or nullopt if the device is empty. Fails as open_store() does.
 // Sets `*intact_copy_count` unless it is null.

@@ -7,6 +7,7 @@
 #include "simulation/seeded/fault.h"
 #include "simulation/seeded/random_choices.h"
 #include "store/format/geometry.h"
+#include "unit/store/scrambled_image.h"
 
 namespace fedpool::simulation {
 namespace {
@@ -217,9 +218,10 @@ void corrupt_tenant_blocks(RunContext& context, SimulatedServer& server, BlockRa
   context.durability.record_corruption(server.get_name());
   context.corrupted_server_names.insert(server.get_name());
   SimulatedDevice& device = server.get_device();
-  for (const uint64_t address : device.get_image().list_nonzero_blocks()) {
+  const DiskImage image = store::toggle_scrambling(device.get_image());
+  for (const uint64_t address : image.list_nonzero_blocks()) {
     std::array<uint8_t, 8> prefix{};
-    device.get_image().read_bytes(address * kBlockBytes, prefix);
+    image.read_bytes(address * kBlockBytes, prefix);
     const std::optional<uint64_t> block = SectorCodec::find_block_index(prefix);
     if (block && blocks.overlaps({*block, *block + 1})) device.corrupt_bytes(address * kBlockBytes, kBlockBytes);
   }

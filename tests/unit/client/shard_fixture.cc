@@ -6,6 +6,7 @@
 #include "client/cluster_catalog.h"
 #include "market/bid.h"
 #include "rpc/endpoint_factory.h"
+#include "unit/store/scrambled_image.h"
 
 namespace fedpool::client {
 namespace {
@@ -139,8 +140,9 @@ void ShardFixture::corrupt_blocks(size_t server_index, uint8_t value) {
   simulation::SimulatedDevice& device = servers[server_index].device;
   std::vector<uint8_t> bytes(kBlockBytes);
   size_t corrupted_count = 0;
-  for (const uint64_t block : device.get_image().list_nonzero_blocks()) {
-    device.get_image().read_bytes(block * kBlockBytes, bytes);
+  const simulation::DiskImage image = store::toggle_scrambling(device.get_image());
+  for (const uint64_t block : image.list_nonzero_blocks()) {
+    image.read_bytes(block * kBlockBytes, bytes);
     if (std::ranges::count(bytes, value) != kBlockBytes) continue;
     device.corrupt_bytes(block * kBlockBytes, 1);
     ++corrupted_count;

@@ -1,5 +1,6 @@
 #include "store/format/journal_page.h"
 #include "store/journal/journal_writer.h"
+#include "unit/store/scrambled_image.h"
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {
@@ -210,16 +211,18 @@ TEST_F(StoreCorruptionTest, OnlyCopiesUnderLoadNeedNoEmptyCommitAndSurviveDamage
     simulation.advance_time(500us);
     if (!uses_write_back) EXPECT_LT(device.get_counters().write_count, pair_count * 3 / 2);
     // The commit in flight is torn: it stores its data, but not its tail.
-    simulation::DiskImage image = device.get_image();
+    simulation::DiskImage image = toggle_scrambling(device.get_image());
     const std::array expected = acknowledged;
     ASSERT_TRUE(simulation.wait_until([&] { return acknowledged != expected; }, 1s));
     crash();
     writers.cancel_all();
-    for (const uint64_t address : device.get_image().list_nonzero_blocks()) {
+    const simulation::DiskImage later_image = toggle_scrambling(device.get_image());
+    for (const uint64_t address : later_image.list_nonzero_blocks()) {
       Buffer block = Buffer::allocate(kBlockBytes);
-      device.get_image().read_bytes(to_byte_count(address), {block.data(), block.size()});
+      later_image.read_bytes(to_byte_count(address), {block.data(), block.size()});
       if (!decode_page(block)) image.write_bytes(to_byte_count(address), block);
     }
+    image = toggle_scrambling(image);
     device.restore_image(image);
     for (const uint64_t address : image.list_nonzero_blocks()) {
       SCOPED_TRACE(testing::Message() << "round=" << round << " address=" << address);
@@ -264,10 +267,10 @@ TEST_F(StoreCorruptionTest, DamageToAnOnlyCopyAndItsInlineConfirmationRollsBack)
   };
   writers.spawn(write_continuously());
   ASSERT_TRUE(simulation.wait_until([&] { return acknowledged.sequence >= 10; }, 1s));
-  const simulation::DiskImage image = device.get_image();
+  const simulation::DiskImage image = toggle_scrambling(device.get_image());
   writers.cancel_all();
   crash();
-  device.restore_image(image);
+  device.restore_image(toggle_scrambling(image));
   std::map<uint64_t, std::vector<uint64_t>> tails_by_durable_position;
   for (const uint64_t address : image.list_nonzero_blocks()) {
     Buffer block = Buffer::allocate(kBlockBytes);

@@ -451,6 +451,7 @@ TEST(StoreCrashTest, MatchesModelWithAFullIndex) {
 }
 
 TEST(StoreCrashTest, DetectsPlantedBugs) {
+  std::vector<std::string> detected_names;
   for (auto& [name, is_enabled] : test_hooks::get_planted_bugs()) {
     if (!name.starts_with("store.")) continue;
     testing::TestPartResultArray failures;
@@ -466,7 +467,13 @@ TEST(StoreCrashTest, DetectsPlantedBugs) {
     }
     is_enabled = false;
     EXPECT_GT(failures.size(), 0) << name;
+    if (failures.size() > 0) detected_names.push_back(name);
   }
+  EXPECT_THAT(detected_names, testing::IsSupersetOf(
+                                  {"store.accept_torn_data", "store.checkpoint_later_leaves", "store.logged_skip_scan",
+                                   "store.paged_accept_torn_page", "store.paged_clear_ignores_pending",
+                                   "store.paged_discard_keeps_page", "store.plain_checksums",
+                                   "store.relocate_changed_blocks", "store.reuse_unconfirmed_blocks"}));
 }
 
 }  // namespace

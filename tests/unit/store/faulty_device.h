@@ -15,7 +15,7 @@ class FaultyDevice final : public Device {
       : scheduler_(scheduler), device_(device), never_notified_(scheduler) {}
 
   [[nodiscard]] uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
-  Task<Status> sync() override { return device_.sync(); }
+  Task<Status> sync() override { co_return ignores_syncs ? absl::OkStatus() : co_await device_.sync(); }
 
   Task<Result<Buffer>> read(uint64_t offset, size_t length) override {
     last_read_address = offset / kBlockBytes;
@@ -42,6 +42,8 @@ class FaultyDevice final : public Device {
   uint64_t last_read_address = 0;
   // A write that starts here never reaches the device.
   BlockRun stalled_writes;
+  // sync() succeeds without an effect, as on Linux once a failed write has been reported.
+  bool ignores_syncs = false;
 
  private:
   std::set<uint64_t>::iterator find_unreadable(uint64_t offset) {

@@ -1,6 +1,7 @@
 #include <map>
 
 #include "base/test_hooks.h"
+#include "unit/store/scrambled_image.h"
 #include "unit/store/store_harness.h"
 
 namespace fedpool::store {
@@ -100,12 +101,12 @@ TEST_F(StoreLinkTest, CorruptSourceDoesNotPassForATornWrite) {
   crash();
   const Buffer source = make_data(kObject, {0, 1}, kOld);
   Buffer block = Buffer::allocate(kBlockBytes);
-  simulation::DiskImage image = device.get_image();
+  simulation::DiskImage image = toggle_scrambling(device.get_image());
   for (const uint64_t address : image.list_nonzero_blocks()) {
     image.read_bytes(address * kBlockBytes, {block.data(), block.size()});
     if (to_text(block) == to_text(source)) image.write_bytes(address * kBlockBytes, Buffer::allocate_zeroed(512));
   }
-  device.restore_image(std::move(image));
+  device.restore_image(toggle_scrambling(image));
   ASSERT_OK(open());
   EXPECT_EQ(store->get_metadata("key"), "value");
   EXPECT_TRUE(absl::IsDataLoss(read({kSlotBegin, kSlotBegin + 1}).status()));

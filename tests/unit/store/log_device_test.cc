@@ -79,6 +79,22 @@ TEST_F(LogDeviceTest, CrashDuringTheFirstStartLeavesBothDevicesUsable) {
   }
 }
 
+// With no data to write again, the superblock is the first write of each start to the data device.
+TEST_F(LogDeviceTest, FailedSuperblockWritesThatStayCachedLeaveBothDevicesUsable) {
+  for (int round = 0; round < 30; ++round) {
+    if (round % 2 == 0) {
+      device.restore_image({});
+      log_device->restore_image({});
+    }
+    device.get_options().fails_syncs = device.get_options().caches_failed_syncs = true;
+    faults.ignores_syncs = true;
+    for (int start_index = 0; start_index <= round % 3; ++start_index) ASSERT_FALSE(open().ok());
+    device.get_options().fails_syncs = faults.ignores_syncs = false;
+    ASSERT_OK(restart());
+    crash();
+  }
+}
+
 TEST_F(LogDeviceTest, RefusesAMissingEmptyForeignOrShortenedOne) {
   StoreHarness other(16 * kMiB, /*seed=*/2);
   other.add_log_device(kMinLogDeviceBytes);

@@ -1,4 +1,5 @@
 #include "store/format/journal_page.h"
+#include "unit/store/scrambled_image.h"
 #include "unit/store/store_harness.h"
 
 // Writes that are missing on the device, although its contents suggest otherwise.
@@ -22,13 +23,13 @@ class StoreLostWriteTest : public testing::Test, public StoreHarness {
     const Buffer stale_data = make_data({kObject.grant_id, VolumeId{9}}, {5, 6}, {kEpoch, 7});
     ASSERT_EQ(compute_crc32c(stale_data), block_write.checksums[0]);
     ASSERT_OK(write(block_write));
-    simulation::DiskImage image = device.get_image();
+    simulation::DiskImage image = toggle_scrambling(device.get_image());
     for (const uint64_t address : image.list_nonzero_blocks()) {
       Buffer block = Buffer::allocate(kBlockBytes);
       image.read_bytes(to_byte_count(address), block);
       if (to_text(block) == to_text(block_write.data)) image.write_bytes(to_byte_count(address), stale_data);
     }
-    device.restore_image(image);
+    device.restore_image(toggle_scrambling(image));
   }
 };
 

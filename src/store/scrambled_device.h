@@ -1,0 +1,63 @@
+#pragma once
+
+#include "store/format/superblock.h"
+
+// A host searches both ends of each block device for the signatures of file systems, RAID members and partition tables,
+// and acts on what it finds. The store therefore scrambles the blocks of objects there with a key that no tenant knows.
+
+namespace fedpool::store {
+
+// Scrambles the blocks of Geometry::list_scrambled_runs(). Has no effect if the scrambling key is zero.
+class BlockScrambler {
+ public:
+  explicit BlockScrambler(const Superblock& superblock);
+
+  [[nodiscard]] bool has_scrambled_block(BlockRun run) const;
+  // Returns a copy of the blocks at `address`, scrambled if they are plain, and plain if they are scrambled.
+  [[nodiscard]] Buffer scramble_blocks(BlockAddress address, ByteSpan blocks) const;
+
+ private:
+  std::vector<BlockRun> scrambled_runs_;
+  std::array<uint8_t, kSectorBytes> pad_{};
+};
+
+// Applies a BlockScrambler to one device of a store.
+class ScrambledDevice final : public Device {
+ public:
+  // `first_address` is the address of the first block of `device` in the store.
+  ScrambledDevice(Device& device, const Superblock& superblock, BlockAddress first_address)
+      : device_(device), scrambler_(superblock), first_address_(first_address) {}
+
+  [[nodiscard]] uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
+  Task<Result<Buffer>> read(uint64_t offset, size_t length) override;
+  Task<Status> write(uint64_t offset, Buffer data, Durability durability) override;
+  Task<Status> sync() override { return device_.sync(); }
+
+ private:
+  [[nodiscard]] BlockAddress to_address(uint64_t offset) const { return first_address_ + offset / kBlockBytes; }
+  Task<Result<Buffer>> read_scrambled_blocks(uint64_t offset, size_t length);
+
+  Device& device_;
+  const BlockScrambler scrambler_;
+  const BlockAddress first_address_;
+};
+
+// The devices of a store as its other parts see them.
+class ScrambledDevices {
+ public:
+  // `log_device` may be null unless `superblock` names one.
+  ScrambledDevices(Device& data_device, Device* log_device, const Superblock& superblock);
+
+  Device& get_data_device() { return data_device_; }
+  Device* get_log_device() { return log_device_ ? &*log_device_ : nullptr; }
+
+ private:
+  ScrambledDevice data_device_;
+  std::optional<ScrambledDevice> log_device_;
+};
+
+// Scrambles in place what an older format has left plain, and records the progress in `superblock`. Has no effect
+// before the superblock has a scrambling key. After a crash, call it again before any other read of those blocks.
+Task<Status> scramble_plain_blocks(Device& data_device, Device* log_device, Superblock& superblock);
+
+}  // namespace fedpool::store

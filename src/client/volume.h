@@ -17,6 +17,9 @@
 
 namespace fedpool::client {
 
+class PersistentWriter;
+class WriteRequest;
+
 class Claimant;
 
 // The connection on which a write arrived.
@@ -40,6 +43,12 @@ class RequestOrigin : public traffic::WriteSource {
   }
   // Whether a later connection of the tenant may have caused the fence `conflict_number` after it closed this one.
   [[nodiscard]] virtual bool is_superseded(uint64_t /*conflict_number*/) const { return false; }
+
+  // Whether the tenant may have closed the connection before the fence `fence_number`, and awaits no reply, although it
+  // has left its writes to be completed. `fence_count` is as above.
+  [[nodiscard]] virtual bool is_abandoned(uint64_t /*fence_number*/, uint64_t /*fence_count*/) const { return false; }
+  // Reports that a write makes progress, or that it waits for a rate limit until `time`.
+  virtual void record_progress(TimePoint /*time*/) const {}
 
   // As is_disconnected(), but asks the connection only once per value of the gateway's `fence_count`.
   [[nodiscard]] bool is_disconnected_after_fence(uint64_t fence_count) const {
@@ -122,6 +131,15 @@ class Volume {
   // Both return once the write is durable on a write quorum. `origin` must outlive the task.
   virtual Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) = 0;
   virtual Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) = 0;
+  // As write(), or as write_zeroes() if `data` is empty, for the next part of `request`. After a failure, the same call
+  // may be repeated, and no block takes effect twice: it fails with kUnknown if another client may have replaced one.
+  virtual Task<Status> write_part(WriteRequest& /*request*/, uint64_t offset, uint64_t length, Buffer data,
+                                  const RequestOrigin& origin) {
+    return data.empty() ? write_zeroes(offset, length, origin) : write(offset, std::move(data), origin);
+  }
+  // Registers `writer` in each shard in which it never was, also after a resize. Runs until it is cancelled. A write
+  // does not wait for this, but the source of a migration is recognized only in those shards.
+  virtual Task<> register_writer(PersistentWriter& /*writer*/) { co_return; }
   // Describes a nonempty prefix of the range, with the consistency of a read. Adjacent extents differ in is_zero.
   virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) = 0;
 };

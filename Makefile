@@ -24,7 +24,7 @@ build-test:
 build-releases: build-test
 	scripts/build_releases.sh
 
-test: build-releases
+test: build-releases guest-packages
 	ctest --test-dir build/test --parallel $(CORE_COUNT) --output-on-failure
 	$(PYTHON) -m pytest --quiet --numprocesses=$(PYTEST_WORKER_COUNT) --dist=loadgroup
 

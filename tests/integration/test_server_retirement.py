@@ -128,3 +128,17 @@ def test_gateway_removes_a_dead_server_once_it_holds_nothing(loopback_fleet: Fle
     assert name not in [row["name"] for row in loopback_fleet.cli.run_json("server", "list")]
     loopback_fleet.wait_for_healthy_pool("db")
     loopback_fleet.stop_processes("operator")
+
+
+def test_former_disk_is_no_substitute_for_a_server_that_runs(loopback_fleet: Fleet) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(3)
+    fleet.destroy_disks("r2s0")
+    fleet.start_processes("r2s0")
+    fleet.wait_for_servers("r2s0")
+    fleet.create_volume("db", "1MiB", iops=100)
+    fleet.cli.run("server", "drain", "r2s0")
+    result = fleet.cli.run_unchecked("server", "remove", "r2s0")
+    assert (result.returncode, "is running and not drained" in result.stderr) == (1, True), result
+    fleet.cli.run("server", "drain", "r2s0", "--cancel")
+    assert "of server r2s0 removed; the server still runs" in fleet.cli.run("server", "remove", "r2s0")

@@ -170,26 +170,29 @@ def test_documented_backup_restores_every_night(cluster: LocalCluster, live: nbd
     generator = random.Random(1)
     expected_contents = {}
     for night, command in [
-        ("monday", first_command),
-        ("tuesday", second_command),
-        ("wednesday", "./backup.sh db/disk wednesday tuesday"),
-        ("thursday", "./backup.sh db/disk thursday wednesday"),
+        ("2027-01-04", first_command),
+        ("2027-01-05", second_command),
+        ("2027-01-06", "./backup.sh db/disk 2027-01-06 2027-01-05"),
+        ("2027-01-07", "./backup.sh db/disk 2027-01-07 2027-01-06"),
     ]:
-        if night == "wednesday":
+        if night == "2027-01-06":
             cluster.cli.run("volume", "resize", "db/disk", "--size=64MiB")
         with connect_libnbd(get_uri(cluster, "db/disk")) as handle:
-            for _ in range(0 if night == "thursday" else 10):
+            for _ in range(0 if night == "2027-01-07" else 10):
                 handle.pwrite(generator.randbytes(5000), generator.randrange(handle.get_size() - 5000))
                 handle.zero(70000, generator.randrange(handle.get_size() - 70000))
         expected_contents[night] = read_export(cluster, "db/disk")
         run_documented_commands(cluster, tmp_path, command)
-    assert list_states(cluster, "db") == {"thursday": "ready"}
-    assert (tmp_path / "tuesday.qcow2").stat().st_size < 3 * MIB
-    assert (tmp_path / "thursday.qcow2").stat().st_size < MIB
+    for names in ("2027-01-04 2027-01-07", "2027-01-04", "2027-01-08 2027-01-03"):
+        with pytest.raises(subprocess.CalledProcessError):
+            run_documented_commands(cluster, tmp_path, f"./backup.sh db/disk {names}")
+    assert list_states(cluster, "db") == {"2027-01-07": "ready"}
+    assert (tmp_path / "2027-01-05.qcow2").stat().st_size < 3 * MIB
+    assert (tmp_path / "2027-01-07.qcow2").stat().st_size < MIB
 
     for night, expected in expected_contents.items():
         cluster.cli.run("volume", "create", "db/restored", f"--size={len(expected)}B")
-        run_documented_commands(cluster, tmp_path, restore_command.replace("tuesday", night))
+        run_documented_commands(cluster, tmp_path, restore_command.replace("2027-01-05", night))
         assert read_export(cluster, "db/restored") == expected, night
         cluster.cli.run("volume", "delete", "db/restored", "--force")
 

@@ -150,3 +150,53 @@ def test_token_of_a_deleted_pool_is_refused_in_a_later_pool_of_the_name(fleet: F
         status, document = tenant.send_request(method, f"pools/acme/{path}", body)
         assert (status, "deleted pool" in str(document)) == (403, True), (method, path, document)
     assert len(fleet.cli.run_json("snapshot", "list", "acme")) == 1
+
+
+def test_token_of_a_pool_sees_no_name_in_another_pool(fleet: Fleet) -> None:
+    address = add_http_gateway(fleet, "api").address
+    acme, other = (
+        HttpClient(address, fleet.cli.run("secret", "token", "--pool", name).strip()) for name in ("acme", "other")
+    )
+    fleet.cli.run("pool", "set", "other", "--capacity=16MiB")
+    fill_range(fleet.connect_volume("acme/disk"), 1)
+    fleet.cli.run("snapshot", "create", "acme/disk@base")
+    # The limit keeps the clone from being flattened before its snapshot, which then needs the source for good.
+    fleet.cli.run("volume", "set", "acme/disk", "--max-iops=1")
+    fleet.cli.run("volume", "clone", "acme/disk@base", "other/project", "--max-iops=1")
+    fleet.cli.run("snapshot", "create", "other/project@early")
+    assert "other/project" in fleet.cli.run_unchecked("snapshot", "delete", "acme/disk@base").stderr
+    for path in ("pools/acme/volumes/disk/snapshots/base", "pools/acme/volumes/disk?force=true"):
+        status_code, document = acme.send_request("DELETE", path)
+        assert (status_code, "source of a clone in another pool;" in str(document)) == (409, True), document
+    assert fleet.cli.run_json("volume", "show", "other/project")["source"] == "acme/disk@base"
+    for method, path in (
+        ("GET", "volumes"),
+        ("GET", "usage"),
+        ("GET", "volumes/project"),
+        ("PUT", "volumes/project/snapshots/early/clones/copy"),
+    ):
+        assert "acme" not in str(other.send_request(method, f"pools/other/{path}")), path
+
+
+def test_socket_of_a_pool_does_not_show_the_errors_of_the_key_program(fleet: Fleet) -> None:
+    key_program = fleet.directory / "key-program"
+    key_program.write_text("#!/bin/sh\necho vault.example >&2\nexit 1\n")
+    key_program.chmod(0o700)
+    fleet.cli.run("pool", "create", "secret", "--capacity=8MiB", "--iops=100", "--p99=5s", "--encrypt")
+    fleet.cli.run("volume", "create", "secret/disk", "--size=1MiB")
+    fleet.add_gateway("host", nbd_socket_dir=fleet.directory / "pools", key_command=key_program)
+    socket_path = fleet.directory / "pools/secret.sock"
+    wait_for_listener(socket_path)
+    message = run_client("qemu-img", "info", make_nbd_uri(socket_path, "secret/disk"), expects_success=False)
+    assert "the key service has failed" in message and "vault" not in message and "key-program" not in message
+    assert re.search("refusing an attachment.*vault.example", fleet.read_log("host"))
+
+
+def test_label_with_a_c1_control_character_is_refused(fleet: Fleet) -> None:
+    for character in "\u009b\u0085\u2028":
+        assert (
+            "control characters"
+            in fleet.cli.run_unchecked("volume", "set", "acme/disk", f"--label=a=b{character}c").stderr
+        )
+    fleet.cli.run("volume", "set", "acme/disk", "--label=a=\u00e9\u00a0z")
+    assert "a=\u00e9\u00a0z" in fleet.cli.run("volume", "show", "acme/disk")

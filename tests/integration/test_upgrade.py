@@ -196,4 +196,4 @@ def test_server_list_shows_the_versions(cluster: LocalCluster) -> None:
     server = cluster.cli.list_servers()["server-0"]
     assert (server["release"], server["protocol_versions"]) == (release, {"min": 2, "max": 3})
     header, first_row = cluster.cli.run("server", "list").splitlines()[:2]
-    assert (header.split()[-2:], first_row.split()[-2:]) == (["RELEASE", "PROTOCOL"], [release, "2"])
+    assert (header.split()[-2:], first_row.split()[-2:]) == (["RELEASE", "PROTOCOL"], [release, "2-3"])

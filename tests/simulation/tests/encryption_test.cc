@@ -22,6 +22,12 @@ class Encryption : public testing::Test {
   Status delete_volume(std::optional<Duration> retention = std::nullopt) {
     return cluster_.run_task(admin_.delete_volume("db", kDefaultVolumeName, /*is_forced=*/true, nullptr, retention));
   }
+  static void erase_host_record(SimulatedServer& server) {
+    server.crash(CrashKind::kPowerLoss);
+    HostImage image = server.copy_host();
+    image.host_records.clear();
+    server.restore_host(image);
+  }
   std::vector<State> audit_keys(bool destroys_leftovers = true) {
     const std::vector<encryption::KeyInfo> keys =
         cluster_.run_task(admin_.audit_keys(keys_, destroys_leftovers)).value();
@@ -108,6 +114,74 @@ TEST_F(Encryption, DeletionOfPoolDestroysOnlyItsKeys) {
   keys_.secrets["ffffffffffffffff-1"] = keys_.secrets["readme"] = "of another cluster";
   ASSERT_OK(cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)));
   EXPECT_THAT(audit_keys(), ElementsAre(State::kDestroyed, State::kUnknown, State::kUnknown));
+}
+
+TEST_F(Encryption, KeysOfAPoolStayUntilEveryRackHasItsTombstone) {
+  ASSERT_OK(open_volume(0));
+  SimulatedServer& absent = *list_voters(cluster_, pool_id_).back();
+  absent.crash();
+  ASSERT_OK(cluster_.run_task(admin_.delete_pool("db", /*is_forced=*/true)));
+  cluster_.advance_time(5min);
+  EXPECT_THAT(audit_keys(), ElementsAre(State::kUnknown));
+  absent.start();
+  cluster_.advance_time(1min);
+  EXPECT_THAT(audit_keys(), ElementsAre(State::kDestroyed));
+}
+
+TEST_F(Encryption, ClusterWithoutItsHostRecordsDestroysKeysOnlyAfterTheAdoption) {
+  ASSERT_OK(open_volume(0));
+  for (SimulatedServer& server : cluster_.get_servers()) erase_host_record(server);
+  for (SimulatedServer& server : cluster_.get_servers()) server.start();
+  // Neither a further start nor a new voter restores the ownership.
+  cluster_.add_server("rack-3");
+  cluster_.advance_time(1min);
+  for (SimulatedServer& server : cluster_.get_servers()) restart_server(server);
+  cluster_.advance_time(1min);
+  ASSERT_OK(delete_volume());
+  EXPECT_THAT(audit_keys(), ElementsAre(State::kLeftover));
+  ASSERT_OK(cluster_.run_task(admin_.adopt_keys()));
+  EXPECT_THAT(audit_keys(), ElementsAre(State::kDestroyed));
+}
+
+TEST_F(Encryption, HostsThatLoseTheirRecordsOneByOneKeepTheOwnership) {
+  ASSERT_OK(open_volume(0));
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    cluster_.advance_time(30s);
+    erase_host_record(server);
+    server.start();
+  }
+  cluster_.advance_time(30s);
+  ASSERT_OK(delete_volume());
+  EXPECT_THAT(audit_keys(), ElementsAre(State::kDestroyed));
+}
+
+TEST_F(Encryption, EmptyKeyServiceGetsNoKeyWhileAnotherPoolHasOne) {
+  cluster_.create_pool({.name = "other", .is_encrypted = true});
+  ASSERT_OK(cluster_.run_task(cluster_.get_gateways()[0].open_volume("other", kDefaultVolumeName)));
+  const auto secrets = std::exchange(keys_.secrets, {});
+  EXPECT_THAT(open_volume(0), has_error(StatusCode::kFailedPrecondition, "lists no key"));
+  EXPECT_TRUE(keys_.secrets.empty());
+  keys_.secrets = secrets;
+  EXPECT_OK(open_volume(0));
+}
+
+TEST_F(Encryption, UnusedVolumeDropsItsKeyWhileNoManagerTakesItsClaimBack) {
+  proto::VolumeSettings settings;
+  settings.set_is_exclusive(true);
+  ASSERT_OK(cluster_.run_task(admin_.set_volume("db", kDefaultVolumeName, settings)));
+  SimulatedGateway& gateway = cluster_.get_gateways()[0];
+  {
+    const auto volume = cluster_.run_task(gateway.get_catalog().open_volume({"db", kDefaultVolumeName})).value();
+    volume->add_writer();
+    const TenantConnection connection;
+    ASSERT_OK(cluster_.run_task(volume->write(0, Buffer::copy_from(make_block(1)), connection)));
+    cluster_.get_network().isolate({&gateway.get_process()});
+    volume->remove_writer(/*has_finished=*/true);
+  }
+  cluster_.advance_time(2min);
+  cluster_.get_network().heal_all();
+  keys_.status = absl::UnavailableError("the key service is down");
+  EXPECT_THAT(open_volume(0), has_error(StatusCode::kUnavailable, "the key service is down"));
 }
 
 TEST_F(Encryption, KeyOfUnassignedVolumeStays) {

@@ -6,6 +6,8 @@
 namespace fedpool::simulation {
 namespace {
 
+using testing::ElementsAre;
+
 class Upgrade : public testing::Test {
  protected:
   // Returns the version of a later release whose range is that of this program, raised by these amounts.
@@ -36,6 +38,15 @@ class Upgrade : public testing::Test {
     return counts;
   }
 
+  // As the running servers know it.
+  std::set<uint32_t> list_cluster_versions() {
+    std::set<uint32_t> versions;
+    for (const SimulatedServer& server : cluster_.get_servers()) {
+      if (server.is_serving()) versions.insert(server.get_instance()->get_endpoint().get_cluster_protocol_version());
+    }
+    return versions;
+  }
+
   static constexpr size_t kRackCount = 4;
   static constexpr size_t kServersPerRack = 2;
 
@@ -58,6 +69,34 @@ TEST_F(Upgrade, RackByRackCausesNoErrorAndNoMoveIfTheRangesOverlap) {
   }
   EXPECT_OK(cluster_.verify_final_state());
   EXPECT_EQ(cluster_.get_counters(pool_id_).started_move_count(), 0);
+}
+
+TEST_F(Upgrade, NewClusterHasTheGateOpen) { EXPECT_THAT(list_cluster_versions(), ElementsAre(present_version_)); }
+
+TEST_F(Upgrade, GateWaitsForAServerThatIsDownUntilItIsRemovedAndThenRefusesIt) {
+  SimulatedServer& absent = cluster_.get_servers().back();
+  absent.crash();
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (&server == &absent) continue;
+    server.get_options().version = make_later_version(0, 1);
+    restart_server(server);
+    cluster_.advance_time(10s);
+  }
+  cluster_.advance_time(1min);
+  EXPECT_THAT(list_cluster_versions(), ElementsAre(present_version_));
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().remove_server(absent.get_name())));
+  cluster_.advance_time(20s);
+  EXPECT_THAT(list_cluster_versions(), ElementsAre(present_version_ + 1));
+
+  SimulatedServer& outdated = cluster_.add_server("rack-0");
+  SimulatedServer& caller = cluster_.get_servers().front();
+  reboot_server(caller);
+  cluster_.advance_time(10s);
+  EXPECT_THAT(cluster_.run_task(caller.get_instance()->get_endpoint().call(outdated.get_options().listen_address,
+                                                                           proto::GetClusterRecordRequest())),
+              has_error(absl::StatusCode::kFailedPrecondition, "upgrade that server"));
+  outdated.crash();
+  EXPECT_OK(cluster_.verify_final_state());
 }
 
 TEST_F(Upgrade, RackWithADisjointRangeIsRepairedLikeAFailedOne) {

@@ -17,6 +17,15 @@ TEST(Log, EscapesControlCharactersButNotQuotes) {
   EXPECT_EQ(output, R"(pool 'a\n\033"é')");
 }
 
+TEST(Log, EscapesC1ControlCharactersLineSeparatorsAndInvalidUtf8) {
+  std::string output;
+  set_log_level(LogLevel::kInfo);
+  set_log_sink([&](LogLevel, std::string_view line) { output += line; });
+  log_info("{}", "\u009b \u2028 \x9b \\ \xe2\x80");
+  set_log_sink({});
+  EXPECT_EQ(output, R"(\302\233 \342\200\250 \233 \\ \342\200)");
+}
+
 // Redirects standard error to a pipe.
 struct LogPipeTest : testing::Test {
   LogPipeTest() {

@@ -1,0 +1,13 @@
+# A key was stored below an unmounted share
+
+- **Found by:** a model-run tester.
+- **Symptom:** A gateway whose share was not mounted created a volume's only key in the mount point. After the mount,
+  every gateway refused the volume.
+- **Cause:** The shipped program tested only that the directory exists, and the gateway trusted any key service.
+- **Fix:** Before it creates a key, the gateway requires the service to have one. An empty service gets a key only if no
+  volume of the cluster has registered one. That covers every key program, and needs no step in an upgrade, unlike the
+  marker file that the tester proposed. The cluster cannot judge its very first key, so the shipped program also fails
+  while a mount point of `/etc/fstab` above its directory is not mounted.
+- **Cost:** The first attachment of a volume takes one more call of the key program. The cluster's first key needs the
+  directory and every encrypted pool.
+- **Test:** `Encryption.EmptyKeyServiceGetsNoKeyWhileAnotherPoolHasOne`.

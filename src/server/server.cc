@@ -208,9 +208,9 @@ class StorageServer final : public Server {
                                            }});
     group_host_ =
         consensus::start_group_host(runtime_, *endpoint_, *store_, *membership_, *monitor_, detector_->get_evidence());
-    key_ownership_.emplace(
-        runtime_, *endpoint_, *membership_, *store_,
-        KeyOwnership::Options{store_->get_server_id(), detector_->get_host_record_id(), !is_new_disk});
+    key_ownership_.emplace(runtime_, *endpoint_, *membership_, *store_,
+                           KeyOwnership::Options{store_->get_server_id(), detector_->get_host_record_id(),
+                                                 !is_new_disk && !detector_->has_lost_host_record()});
     directory_service_ = directory::start_directory_service(runtime_, *endpoint_, *membership_, *group_host_, *store_,
                                                             options_.join_addresses,
                                                             [this] { return key_ownership_->claim_ownership(); });

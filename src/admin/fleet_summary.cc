@@ -45,7 +45,8 @@ uint64_t compute_shortfall(const ClusterStatus& status, const std::vector<proto:
   for (uint32_t skipped_count = 0; skipped_count < std::max<size_t>(1, amounts.size()); ++skipped_count) {
     uint64_t required = 0;
     for (const proto::PoolStatus& pool : status.pools) {
-      const proto::PoolTarget target = get_granted_target(pool);
+      proto::PoolTarget target = get_granted_target(pool);
+      target.set_capacity_bytes(target.capacity_bytes() + pool.snapshot_granted_bytes());
       const uint32_t copies = target.copies();
       if (copies > skipped_count)
         required += resource.get_required(target, fleet.write_surcharge()) * (copies - skipped_count) / copies;

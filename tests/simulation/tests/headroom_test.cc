@@ -21,6 +21,22 @@ TEST(Headroom, ExcludesAServerWithoutMetadataSpace) {
   EXPECT_THAT(assess_headroom(cluster).shortfalls, testing::Contains(testing::HasSubstr("of metadata space")));
 }
 
+TEST(Headroom, IncludesTheSnapshotsInEachCopy) {
+  admin::ClusterStatus status;
+  for (const uint64_t capacity_bytes : {kGiB, kGiB, kGiB, 200 * kMiB}) {
+    proto::RackSummary& rack = status.racks.emplace_back();
+    rack.set_rack(fmt::format("rack-{}", status.racks.size()));
+    rack.set_up_count(1);
+    rack.set_advertised_capacity_bytes(capacity_bytes);
+    rack.set_advertised_iops(10'000);
+  }
+  proto::PoolStatus& pool = status.pools.emplace_back();
+  *pool.mutable_target() = PoolOptions{.capacity_bytes = 128 * kMiB}.to_target();
+  EXPECT_THAT(admin::assess_rack_loss(status).shortfalls, testing::IsEmpty());
+  pool.set_snapshot_granted_bytes(128 * kMiB);
+  EXPECT_THAT(admin::assess_rack_loss(status).shortfalls, testing::Contains(testing::HasSubstr("of capacity")));
+}
+
 TEST(Headroom, HoldsIfOnlyAServerAboveTheLatencyTargetCanTakeTheCopy) {
   LoadedCluster cluster({.rack_count = 4,
                          .servers_per_rack = 1,

@@ -356,6 +356,12 @@ Status FleetView::merge_state(const proto::GossipState& state, Rotation rotation
     return absl::InvalidArgumentError("malformed gossip state");
   }
   FEDPOOL_RETURN_IF_ERROR(cluster_.check_cluster_id(state.cluster_id()));
+  // No peer opens a link to such a server, so it must not count as running.
+  if (state.sender().offer().max_protocol_version() < cluster_.get_record().protocol_version()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "server {} runs fedpool {}, but the cluster requires protocol version {}; upgrade that server",
+        state.sender().server().name(), state.sender().offer().release(), cluster_.get_record().protocol_version()));
+  }
   // A version from before the jump would make this server look older than a former identity with its name.
   if (clock_.advance_to(state.time()) > kLargeClockJumpMs) reissue_own_record(own_record_.version(), false);
   merge_cluster_record(state.cluster());

@@ -95,6 +95,7 @@ TEST_F(Upgrade, GateWaitsForAServerThatIsDownUntilItIsRemovedAndThenRefusesIt) {
   EXPECT_THAT(cluster_.run_task(caller.get_instance()->get_endpoint().call(outdated.get_options().listen_address,
                                                                            proto::GetClusterRecordRequest())),
               has_error(absl::StatusCode::kFailedPrecondition, "upgrade that server"));
+  EXPECT_EQ(count_live_servers()[present_version_], 0);
   outdated.crash();
   EXPECT_OK(cluster_.verify_final_state());
 }

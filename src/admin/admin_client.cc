@@ -49,13 +49,13 @@ std::vector<VolumeInfo> make_volume_infos(const auto& pool) {
 template <typename Request>
 Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc::Endpoint& endpoint,
                                                            directory::DirectoryClient& directory, proto::PoolRef pool,
-                                                           Request request, std::string* warning) {
+                                                           Request request, CallerGuard& guard, std::string* warning) {
   request.set_pool_id(pool.pool_id());
   consensus::LeaderClient client(runtime, endpoint, consensus::GroupId{pool.pool_id()},
                                  {pool.voters().begin(), pool.voters().end()});
   Result<typename Request::Response> response;
   const consensus::LeaderClient::Attempt attempt = [&](Address address, Duration timeout) -> Task<Status> {
-    response = co_await attempt_manager_call(runtime, endpoint, address, request, timeout);
+    response = co_await attempt_manager_call(runtime, endpoint, address, request, timeout, &guard);
     co_return response.status();
   };
   const TimePoint deadline = runtime.get_time() + kManagerTimeout;
@@ -89,9 +89,10 @@ Task<Result<typename Request::Response>> call_pool_manager(Runtime& runtime, rpc
                   get_message(status)));
 }
 
-// kUnknown means that the manager has committed the change, but could not confirm it.
+// kUnknown means that the manager has committed the change, but could not confirm it. kCancelled is from the
+// CallerGuard.
 Status translate_manager_status(const Status& status) {
-  return absl::IsUnknown(status) ? absl::UnavailableError(status.message()) : status;
+  return absl::IsUnknown(status) || absl::IsCancelled(status) ? absl::UnavailableError(status.message()) : status;
 }
 
 // A tenant must not learn the names in another pool.
@@ -151,6 +152,12 @@ AdminClient AdminClient::make_pool_client(PoolScope pool) const {
   return client;
 }
 
+AdminClient AdminClient::make_request_client(std::function<Task<Status>()> confirm_caller) const {
+  AdminClient client = *this;
+  client.caller_guard_ = CallerGuard(std::move(confirm_caller));
+  return client;
+}
+
 Status AdminClient::check_scope(const std::string& pool_name, std::optional<uint64_t> pool_id) const {
   if (!scope_) return absl::OkStatus();
   if (pool_name != scope_->name) return absl::PermissionDeniedError("the token is only for pool " + scope_->name);
@@ -164,7 +171,8 @@ Task<Result<typename Request::Response>> AdminClient::call_manager(std::string p
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
   if constexpr (requires { request.volume_id(); }) FEDPOOL_CO_RETURN_IF_ERROR(resolve_unique_id(*pool, request));
-  auto response = co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request), warning);
+  auto response =
+      co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, std::move(request), caller_guard_, warning);
   FEDPOOL_CO_RETURN_IF_ERROR(translate_manager_status(response.status()));
   co_return response;
 }
@@ -260,7 +268,7 @@ Task<Result<CreateOutcome>> AdminClient::create_pool(std::string pool_name, prot
     if (!absl::IsAlreadyExists(creation)) co_return creation;
   }
   // An empty change is answered only once a concurrent creation holds its grants.
-  const auto existing = co_await call_manager(pool_name, TargetChange());
+  const auto existing = co_await call_manager(pool_name, TargetChange(), warning);
   if (!existing.ok()) co_return existing.status();
   if (existing->target().SerializeAsString() == target.SerializeAsString()) co_return CreateOutcome::kAlreadyExists;
   co_return absl::AlreadyExistsError(
@@ -301,7 +309,7 @@ Task<Status> AdminClient::delete_pool(std::string pool_name, bool is_forced, std
   proto::DeletePoolRequest deletion;
   deletion.set_is_forced(is_forced);
   const Status status =
-      (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion, warning)).status();
+      (co_await call_pool_manager(runtime_, endpoint_, directory_, *pool, deletion, caller_guard_, warning)).status();
   if (!absl::IsUnavailable(status)) co_return translate_manager_status(status);
   // The group may end before it has answered. Its manager frees the name only after the confirmation.
   if (absl::IsNotFound((co_await directory_.find_pool_by_id(PoolId{pool->pool_id()})).status())) {
@@ -423,8 +431,12 @@ Task<Result<CreateOutcome>> AdminClient::create_volume(std::string pool_name, st
   }
   if (volume->size_bytes == round_up(size_bytes, kBlockBytes)) {
     FEDPOOL_CO_RETURN_IF_ERROR(pool::check_label_conflicts(volume->labels, settings.labels()));
-    if (!settings.labels().empty())
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await set_volume(pool_name, volume_name, settings, warning));
+    // Even without labels, because the earlier creation may be unconfirmed or have had a warning.
+    proto::SetVolumeRequest change;
+    change.set_name(volume->export_name.substr(pool_name.size() + 1));
+    change.set_request_id(runtime_.get_random().draw_id<uint64_t>());
+    *change.mutable_settings()->mutable_labels() = settings.labels();
+    FEDPOOL_CO_RETURN_IF_ERROR((co_await call_manager(pool_name, change, warning)).status());
     co_return CreateOutcome::kAlreadyExists;
   }
   co_return absl::AlreadyExistsError(fmt::format("volume '{}/{}' already exists with another size ({})", pool_name,

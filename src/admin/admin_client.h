@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "admin/api_tokens.h"
+#include "admin/caller_guard.h"
 #include "admin/server_resolver.h"
 #include "admin/slo_report.h"
 #include "base/export_name.h"
@@ -182,6 +183,9 @@ class AdminClient {
   // Returns a client for which no name refers to a pool other than `pool`: such lookups fail with kPermissionDenied.
   // It shares the caches of this client.
   [[nodiscard]] AdminClient make_pool_client(PoolScope pool) const;
+  // Returns a client that calls `confirm_caller` after it has resolved the names of a change, and sends the change only
+  // if that succeeds. It shares the caches of this client.
+  [[nodiscard]] AdminClient make_request_client(std::function<Task<Status>()> confirm_caller) const;
 
   Task<Result<directory::InitResult>> initialize_cluster();
   // Returns the plan of `cluster recover`, for all pools if `pool_name` is empty. With `plan_id`, it executes that
@@ -386,6 +390,7 @@ class AdminClient {
   directory::DirectoryClient& directory_ = clients_->directory;
   ServerResolver& resolver_ = clients_->resolver;
   std::optional<PoolScope> scope_;
+  CallerGuard caller_guard_;
 };
 
 }  // namespace fedpool::admin

@@ -215,14 +215,16 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, c
     const std::optional<std::vector<std::string>> names = match_path(route, segments);
     if (names) allowed_methods.push_back(route.method);
     if (!names || route.method != request.method) continue;
+    AdminClient request_admin = admin.make_request_client(request.confirm_client);
     std::optional<AdminClient> pool_admin;
     if (permission->pool) {
       const Status status = check_pool_scope(*permission->pool, route, *names);
       if (!status.ok()) co_return make_error_response(403, status);
-      pool_admin.emplace(admin.make_pool_client(*permission->pool));
+      pool_admin.emplace(request_admin.make_pool_client(*permission->pool));
     }
     Result<HttpResponse> response = co_await call_route(
-        route, {pool_admin ? *pool_admin : admin, cache, secret, stages, key_service, *names}, query, request.body);
+        route, {pool_admin ? *pool_admin : request_admin, cache, secret, stages, key_service, *names}, query,
+        request.body);
     if (!response.ok()) {
       const Status error = permission->pool ? redact_for_tenant(response.status()) : response.status();
       co_return make_error_response(get_http_status_code(error), replace_flag_names(error));

@@ -10,6 +10,7 @@
 
 #include "admin/json_views.h"
 #include "base/log.h"
+#include "nbd/peer_prober.h"
 #include "runtime/condition.h"
 
 namespace fedpool::admin {
@@ -20,6 +21,8 @@ namespace http = boost::beast::http;
 using RequestParser = http::request_parser<http::string_body>;
 
 constexpr Duration kLingerTimeout = 250ms;
+// Every response starts with it.
+constexpr std::string_view kResponsePrefix = "HTTP/1.1 ";
 
 HttpResponse make_parse_error_response(boost::beast::error_code error) {
   const unsigned status_code = error == http::error::body_limit ? 413 : error == http::error::header_limit ? 431 : 400;
@@ -74,8 +77,9 @@ class HttpServer::Connection final : public StreamHandler {
     const auto& request = parser.get();
     const bool is_head = request.method() == http::verb::head;
     is_idle_ = false;
-    Task<HttpResponse> call = handler({is_head ? "GET" : request.method_string(), request.target(), authorization,
-                                       request.body(), stream_->get_peer_address()});
+    Task<HttpResponse> call =
+        handler({is_head ? "GET" : request.method_string(), request.target(), authorization, request.body(),
+                 stream_->get_peer_address(), [this] { return confirm_client(); }});
     if (!is_head && request.method() != http::verb::get) call = run_while_connected(std::move(call));
     const HttpResponse response = co_await call;
     log_change(parser, response);
@@ -116,6 +120,19 @@ class HttpServer::Connection final : public StreamHandler {
     if (response) co_return *std::move(response);
     co_return make_error_response(
         503, absl::UnavailableError("the client closed its side of the connection, which cancels a change"));
+  }
+
+  // A partition can hold back the client's FIN, so only the acknowledgment of a byte of the response is a proof.
+  Task<Status> confirm_client() {
+    const auto send_probe = [this] {
+      if (probe_bytes_ < kResponsePrefix.size())
+        stream_->write_copy(to_bytes(kResponsePrefix.substr(probe_bytes_++, 1)));
+      return true;
+    };
+    nbd::PeerProber prober(runtime_, *stream_, send_probe, runtime_.get_time());
+    const Status status = co_await prober.wait_for_proof(1, 1, kTransferTimeout);
+    if (status.ok() && !stream_->is_peer_closed()) co_return status;
+    co_return absl::CancelledError("the client is not known to be connected, which cancels a change; repeat it");
   }
 
   void handle_data(Buffer data) override {
@@ -174,7 +191,7 @@ class HttpServer::Connection final : public StreamHandler {
   // Returns whether the whole response was sent.
   Task<bool> write_response(const HttpResponse& response, bool is_keep_alive, bool has_body) {
     if (has_failed_) co_return false;
-    stream_->write_copy(to_bytes(serialize_header(response, is_keep_alive)));
+    stream_->write_copy(to_bytes(serialize_header(response, is_keep_alive).substr(std::exchange(probe_bytes_, 0))));
     if (has_body) stream_->write_copy(to_bytes(response.body));
     const TimePoint deadline = runtime_.get_time() + kTransferTimeout;
     while (stream_->get_pending_write_bytes() > 0) {
@@ -195,6 +212,7 @@ class HttpServer::Connection final : public StreamHandler {
   std::unique_ptr<Stream> stream_;
   Condition changed_;
   std::string input_;
+  size_t probe_bytes_ = 0;  // Of the next response, which have been sent already.
   bool is_idle_ = true;
   bool is_input_closed_ = false;
   bool has_failed_ = false;

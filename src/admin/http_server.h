@@ -18,6 +18,8 @@ struct HttpRequest {
   std::string authorization;
   std::string body;
   Address peer_address;
+  // Succeeds once the client's socket has been open at some time after this call. Null for a request in memory.
+  std::function<Task<Status>()> confirm_client;
 };
 
 struct HttpResponse {

@@ -3,6 +3,7 @@
 // One attempt to send a change to a pool's manager. Attempts are repeated, and each may arrive late. So the first
 // resolves the names in the request, and all act only on what it has found.
 
+#include "admin/caller_guard.h"
 #include "pool/pool.pb.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
@@ -40,7 +41,8 @@ Task<Status> resolve_names(rpc::Endpoint& endpoint, Address address, Request& re
 // Stores the resolved names in `request`, for the further attempts.
 template <typename Request>
 Task<Result<typename Request::Response>> attempt_manager_call(Runtime& runtime, rpc::Endpoint& endpoint,
-                                                              Address address, Request& request, Duration timeout) {
+                                                              Address address, Request& request, Duration timeout,
+                                                              CallerGuard* guard = nullptr) {
   const TimePoint deadline = runtime.get_time() + timeout;
   // An earlier attempt may have taken effect if the names are resolved already.
   const bool is_unresolved = needs_resolution(request);
@@ -48,6 +50,7 @@ Task<Result<typename Request::Response>> attempt_manager_call(Runtime& runtime, 
     if (is_unresolved) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await resolve_names(endpoint, address, request, deadline - runtime.get_time()));
     }
+    if (guard != nullptr) FEDPOOL_CO_RETURN_IF_ERROR(co_await guard->admit_request(request));
     auto response = co_await endpoint.call(address, request, deadline - runtime.get_time());
     // kAborted means that a concurrent change of the target came first.
     if (!is_unresolved || !absl::IsAborted(response.status()) || runtime.get_time() >= deadline) co_return response;

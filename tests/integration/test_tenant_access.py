@@ -157,12 +157,13 @@ def test_token_of_a_pool_sees_no_name_in_another_pool(fleet: Fleet) -> None:
     acme, other = (
         HttpClient(address, fleet.cli.run("secret", "token", "--pool", name).strip()) for name in ("acme", "other")
     )
-    fleet.cli.run("pool", "set", "other", "--capacity=16MiB")
+    for pool_name in ("acme", "other"):
+        fleet.cli.run("pool", "set", pool_name, "--capacity=160MiB")
+    fleet.cli.run("volume", "resize", "acme/disk", "--size=128MiB")
     fill_range(fleet.connect_volume("acme/disk"), 1)
     fleet.cli.run("snapshot", "create", "acme/disk@base")
-    # The limit keeps the clone from being flattened before its snapshot, which then needs the source for good.
-    fleet.cli.run("volume", "set", "acme/disk", "--max-iops=1")
-    fleet.cli.run("volume", "clone", "acme/disk@base", "other/project", "--max-iops=1")
+    fleet.cli.run("volume", "clone", "acme/disk@base", "other/project")
+    # This precedes the end of the flattening, and so needs the source for good.
     fleet.cli.run("snapshot", "create", "other/project@early")
     assert "other/project" in fleet.cli.run_unchecked("snapshot", "delete", "acme/disk@base").stderr
     for path in ("pools/acme/volumes/disk/snapshots/base", "pools/acme/volumes/disk?force=true"):

@@ -389,6 +389,7 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   const proto::VolumeLayout* stored = find_requested_volume(state, request);
   if (stored == nullptr) return make_missing_volume_error(state, request.name());
   FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), *stored));
+  if (request.settings().ByteSizeLong() == 0) return proto::PoolCommand();
   proto::VolumeLayout volume = *stored;
   FEDPOOL_RETURN_IF_ERROR(apply_settings(state, volume, request.settings()));
   proto::PoolCommand command = make_header_command(

@@ -384,6 +384,7 @@ TEST_F(ChangeInThreeRacks, WarnsHttpClients) {
   follower_->crash();
   const auto is_warning = testing::HasSubstr("only 2 of 3 racks");
   EXPECT_THAT(get_warning("PUT", "/volumes/second", R"({"size_bytes": 4096})"), is_warning);
+  EXPECT_THAT(get_warning("PUT", "/volumes/second", R"({"size_bytes": 4096})"), is_warning) << "a repetition";
   EXPECT_THAT(get_warning("PATCH", "/volumes/second", R"({"size_bytes": 8192})"), is_warning);
   EXPECT_THAT(get_warning("DELETE", "/volumes/second"), is_warning);
   EXPECT_THAT(get_warning("PUT", "/credentials/new"), is_warning);

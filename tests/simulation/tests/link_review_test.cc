@@ -45,7 +45,9 @@ TEST_F(LinkReview, ClosesTheLinkOfAGatewayWhoseRevocationArrivesByGossip) {
 }
 
 TEST_F(LinkReview, ClosesALinkWithARetiredSecret) {
-  const rpc::LinkPtr link = open_link(rpc::ClusterSecret(server_.get_options().secret.get_primary_key()));
+  rpc::ClusterSecret old_secret("placeholder");
+  old_secret.replace_keys(server_.get_options().secret);
+  const rpc::LinkPtr link = open_link(old_secret);
   change_grants_for(1s);
   ASSERT_FALSE(link->is_closed());
   // All processes of the cluster share this object's keys.

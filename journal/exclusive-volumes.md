@@ -63,9 +63,20 @@ Real processes, six servers on four shared cores, a volume of 26 shards:
 
 Later writes cost a member one comparison of revisions and one of names; that was not measured.
 
+## Claims per client
+
+Testers of 0.5.0 broke both the holder's name and the inference from dirty logging
+([name](bugs/guests/claim-of-a-name.md), [pause](bugs/guests/claim-and-pause.md)).
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What tells gateways apart | A random number in the state directory, mixed with the machine ID | The boot ID strands each claim at a reboot. The process needs a manager after each restart. |
+| What tells NBD clients apart | Nothing | The peer's process ID splits a client that forks, and TCP has none. |
+| A stopped guest | It keeps writing rights, and only permits a takeover with a fence | A yield makes each resume depend on a manager. |
+| A holder that does not reconnect | Its gateway's other clients wait 3 s | Waiting for good needs an operator after each crash of a host. A late holder is refused, so the timeout selects only who writes. |
+
 ## Not covered
 
-- Two clients of one gateway, and two gateways with one name, do not exclude each other.
+- The NBD clients of one gateway do not exclude each other, and a refused one can write once the volume is free.
 - A move or a restored disk relies on the manager to deliver the catalog, as for a deleted volume. A synchronization does
   not carry the record.
-- A refused guest that keeps running can write once the volume is free.

@@ -11,7 +11,8 @@ install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fedpool.1.gz DESTINATION usr/share/man
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/completion.bash DESTINATION usr/share/bash-completion/completions
         RENAME fedpool)
 install(FILES fedpool.toml DESTINATION etc/fedpool)
-install(FILES fedpool-gateway.service fedpool-server@.service DESTINATION lib/systemd/system)
+install(FILES fedpool-gateway.service fedpool-server@.service fedpool-server-ready@.target
+        DESTINATION lib/systemd/system)
 install(FILES 61-fedpool-signatures.rules 70-fedpool.rules DESTINATION lib/udev/rules.d)
 install(PROGRAMS fedpool-key-directory DESTINATION usr/libexec/fedpool)
 install(FILES alerts.yml DESTINATION usr/share/fedpool)

@@ -199,7 +199,9 @@ Json make_json(const proto::PoolEvent& event) {
 }
 
 Json make_json(const proto::VolumeRollback& rollback) {
-  return {{"snapshot", rollback.snapshot_name()}, {"state", format_rollback_state(rollback)}};
+  Json document{{"snapshot", rollback.snapshot_name()}, {"state", format_rollback_state(rollback)}};
+  if (!rollback.refused_gateways().empty()) document["refused_gateways"] = rollback.refused_gateways();
+  return document;
 }
 
 Json make_json(const VolumeInfo& volume) {

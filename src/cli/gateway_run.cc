@@ -7,9 +7,11 @@
 #include "admin/previous_credential.h"
 #include "admin/removal_policy.h"
 #include "base/log.h"
+#include "base/names.h"
 #include "cli/cluster_access.h"
 #include "cli/commands.h"
 #include "cli/files.h"
+#include "cli/gateway_identity.h"
 #include "cli/key_commands.h"
 #include "cli/key_program.h"
 #include "cli/local_addresses.h"
@@ -99,6 +101,7 @@ struct PoolLimits {
   traffic::GatewayStages stages;
   SharedRegistry<std::string, nbd::Usage> usage_by_pool;
   std::shared_ptr<nbd::Usage> gateway_usage = std::make_shared<nbd::Usage>();
+  uint64_t persistent_id = 0;
 };
 
 nbd::ServerOptions make_server_options(const Arguments& arguments, const PoolLimits& limits,
@@ -120,7 +123,8 @@ struct VolumeService {
                                             {.budgets = limits.budgets,
                                              .requires_volume_id = session.arguments.is_enabled("--require-volume-id"),
                                              .stages = limits.stages,
-                                             .key_service = keys.get()})),
+                                             .key_service = keys.get(),
+                                             .persistent_id = limits.persistent_id})),
         nbd_server(nbd::create_server(runtime, *catalog,
                                       make_server_options(session.arguments, limits, std::move(route_export)))),
         vhost_server(std::make_unique<vhost::Server>(runtime, *catalog, *nbd_server,
@@ -194,12 +198,22 @@ Task<Status> serve_volumes(Session session) {
   if (arguments.contains("--remove-servers-after") && session.secret.get_subject())
     co_return absl::InvalidArgumentError(
         "--remove-servers-after requires the cluster secret, not a gateway credential");
+  if (const Status status = validate_name(session.endpoint.get_local_name()); !status.ok())
+    co_return absl::InvalidArgumentError("the host name is no valid name of a gateway; set --name: " +
+                                         get_message(status));
   const Task<> termination = session.runtime.wait_for_termination_signal();  // Blocks the signals for all threads.
   std::vector<Mailbox> mailboxes(arguments.get_number("--threads"));         // The last is this thread's.
   if (!std::ranges::all_of(mailboxes, &Mailbox::is_open))
     co_return absl::ErrnoToStatus(errno, "cannot create an eventfd");
   VolumeRouter router(mailboxes.size());
-  const PoolLimits limits;
+  const Result<GatewayIdentity> identity =
+      load_gateway_identity(get_state_directory(arguments), session.endpoint.get_local_name());
+  if (!identity.ok()) {
+    if (arguments.contains("--state-dir")) co_return identity.status();
+    log_warning("exclusive volumes do not exclude another gateway of this name; set --state-dir: {}",
+                get_message(identity.status()));
+  }
+  const PoolLimits limits{.persistent_id = identity.ok() ? identity->persistent_id : 0};
   VolumeService service(session, limits, [&](const ExportName& name) -> nbd::TransferFunction {
     Mailbox* const mailbox = &mailboxes[router.get_thread_index(name)];
     if (mailbox == &mailboxes.back()) return nullptr;
@@ -286,7 +300,8 @@ Command make_gateway_run_command() {
       .name = "run",
       .summary = "Serve volumes over vhost-user and NBD, and the dashboard over HTTP",
       .details =
-          "Run one on each host that uses volumes; it stores only its attachments and a cache of server addresses. "
+          "Run one on each host that uses volumes; it stores only its identifier, its attachments and a cache of "
+          "server addresses. "
           "Stays in the foreground, logs to standard error and stops cleanly on SIGTERM.",
       .example = "--nbd-socket /run/fedpool/nbd.sock --http-listen 127.0.0.1:7080",
       .parameters =

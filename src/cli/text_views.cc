@@ -389,6 +389,8 @@ std::string format_text(const admin::VolumeDetails& details) {
   if (const auto& rollback = details.volume.rollback) {
     summary.add_row(
         {"Rollback", fmt::format("to {}: {}", rollback->snapshot_name(), admin::format_rollback_state(*rollback))});
+    if (!rollback->refused_gateways().empty())
+      summary.add_row({"Refused gateways", format_names(rollback->refused_gateways())});
   }
   if (const auto& exclusive = details.volume.exclusive) {
     summary.add_row({"Exclusive", exclusive->holder().empty() ? "no holder" : "held by " + exclusive->holder()});

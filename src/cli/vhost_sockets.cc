@@ -24,13 +24,6 @@ constexpr Duration kLockInterval = 1s;
 constexpr Duration kControlTimeout = 30s;
 constexpr uint32_t kMaxTextBytes = 16 * kKiB;
 
-Path get_state_directory(const Arguments& arguments) {
-  if (arguments.contains("--state-dir")) return arguments.get_text("--state-dir");
-  if (const std::optional directory = find_directory({{"STATE_DIRECTORY", ""}})) return *directory;
-  const std::optional directory = find_directory({{"XDG_STATE_HOME", "fedpool"}, {"HOME", ".local/state/fedpool"}});
-  return directory ? *directory / ("gateway-" + make_join_digest(arguments)) : kServiceDirectory;
-}
-
 // A request is a prefix and an attachment. Its reply is empty, or the cause of the failure.
 void write_text(nbd::Channel& channel, std::string_view text) {
   channel.write_value(static_cast<uint32_t>(text.size()));
@@ -244,6 +237,13 @@ Parameter make_socket_parameter() {
 
 }  // namespace
 
+Path get_state_directory(const Arguments& arguments) {
+  if (arguments.contains("--state-dir")) return arguments.get_text("--state-dir");
+  if (const std::optional directory = find_directory({{"STATE_DIRECTORY", ""}})) return *directory;
+  const std::optional directory = find_directory({{"XDG_STATE_HOME", "fedpool"}, {"HOME", ".local/state/fedpool"}});
+  return directory ? *directory / ("gateway-" + make_join_digest(arguments)) : kServiceDirectory;
+}
+
 Status run_vhost_listeners(const Arguments& arguments, const std::function<void(vhost::SocketEvent)>& deliver_event,
                            const std::function<void()>& report_ready) {
   const Result<std::unique_ptr<LinuxRuntime>> runtime = LinuxRuntime::create();
@@ -259,7 +259,8 @@ Parameter make_state_directory_parameter() {
   return {.name = "--state-dir",
           .type = ValueType::kPath,
           .help =
-              "The gateway's directory for 'fedpool volume attach' [default: in ~/.local/state/fedpool, or "
+              "The gateway's directory for its identifier and 'fedpool volume attach' [default: in "
+              "~/.local/state/fedpool, or "
               "/var/lib/fedpool-gateway for the service]",
           .value_name = "DIR"};
 }

@@ -5,12 +5,15 @@
 // A gateway's state directory holds the file `attachments`, and the socket on which `volume attach` and `volume detach`
 // reach it. Of several gateways with one directory, the one that holds its lock uses it.
 
+#include <filesystem>
 #include <functional>
 
 #include "cli/command.h"
 #include "vhost/attachment.h"
 
 namespace fedpool::cli {
+
+std::filesystem::path get_state_directory(const Arguments& arguments);
 
 // Listens on the sockets of --vhost-user and of the state directory until SIGTERM. It blocks, so give it its own
 // thread. Calls `report_ready` once the sockets listen.

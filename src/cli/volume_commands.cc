@@ -60,6 +60,12 @@ Task<Status> roll_back_volume(Session session) {
   FEDPOOL_CO_RETURN_IF_ERROR(rollback.status());
   print_line("Volume {}/{} {} rolled back to {}", name.pool_name, name.volume_name,
              rollback->state() == proto::VolumeRollback::FINISHED ? "is" : "is only partly", name.snapshot_name);
+  for (const std::string& gateway_name : rollback->refused_gateways()) {
+    print_line(
+        "Gateway {0} is refused, because a client there has lost its connection and may return with outdated "
+        "caches. Stop it, and run `fedpool volume release {1}/{2} --gateway {0} --cancel`",
+        gateway_name, name.pool_name, name.volume_name);
+  }
   co_return absl::OkStatus();
 }
 
@@ -241,13 +247,14 @@ CommandGroup make_volume_commands() {
         .details = "Once this succeeds, no write of that gateway takes effect, and another host can write. The gateway "
                    "stays refused until --cancel.",
         .example = "db/disk --gateway host-7",
-        .parameters = {export_name,
-                       {.name = "--gateway",
-                        .type = ValueType::kName,
-                        .help = "Name of the holder, from 'volume show'",
-                        .is_required = true},
-                       {.name = "--cancel",
-                        .help = "Admit the gateway again; stop its old clients of the volume first"}},
+        .parameters =
+            {export_name,
+             {.name = "--gateway",
+              .type = ValueType::kName,
+              .help = "Name of the holder, from 'volume show'",
+              .is_required = true},
+             {.name = "--cancel",
+              .help = "Admit the gateway again, also after a rollback; stop its old clients of the volume first"}},
         .run = run_in_session<release_volume>},
        {.name = "delete",
         .summary = "Delete a volume with its data and snapshots",

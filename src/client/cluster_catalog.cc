@@ -55,6 +55,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
         request_timeout_(options.request_timeout),
         requires_volume_id_(options.requires_volume_id),
         key_service_(options.key_service) {
+    gateway_.persistent_id = options.persistent_id;
     gateway_.stages = std::move(options.stages);
     gateway_.locate_server = std::bind_front(&ClusterCatalog::locate_server, this);
     tasks_.spawn(evict_unused_sessions());

@@ -112,9 +112,12 @@ Task<> Connection::run_transmission(Attachment attachment) {
     attachment.volume = *std::move(volume);
   }
   attachment.volume->add_connection();
+  bool has_client_closed = false;
   // The client of a stopping gateway has not detached, so its volume must stay guarded against a deletion.
   const absl::Cleanup remove_connection = [&] {
-    if (!is_gateway_stopping_) attachment.volume->remove_connection();
+    if (is_gateway_stopping_) return;
+    if (!has_client_closed) attachment.volume->record_interruption();
+    attachment.volume->remove_connection();
   };
   channel_.get_stream().disable_send_timeout();
   channel_.allow_offload(context_.runtime);
@@ -123,6 +126,7 @@ Task<> Connection::run_transmission(Attachment attachment) {
   position.set_transmission(*transmission_);
   co_await position.wait_before_first_request();
   co_await transmission_->serve_requests([&] { return position.try_begin_reads(); });
+  has_client_closed = transmission_->has_client_closed();
 }
 
 Task<Result<std::shared_ptr<client::Volume>>> Connection::reopen_volume(const Attachment& attachment) {

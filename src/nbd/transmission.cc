@@ -79,8 +79,8 @@ Task<> Transmission::serve_requests(std::function<bool()> try_begin_reads) {
   co_await read_requests(std::move(try_begin_reads));
   if (state_ == State::kFinishing) co_await finish_requests();
   // The network can end a TCP connection whose client still runs.
-  has_client_closed_ = has_disconnect_request_ ||
-                       (is_writer_ && !channel_.get_stream().get_delivery_progress() && channel_.is_peer_closed());
+  has_client_closed_ =
+      has_disconnect_request_ || (!channel_.get_stream().get_delivery_progress() && channel_.is_peer_closed());
   requests_.cancel_all();
 }
 

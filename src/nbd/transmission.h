@@ -34,6 +34,8 @@ class Transmission final : private client::RequestOrigin {
   void handle_later_read() { later_read_time_ = scheduler_.get_time(); }
   // Extends the grace period by the progress of `earlier`, for whose requests this connection waits.
   void inherit_progress(const Transmission& earlier) { extend_grace_periods(earlier.last_completion_time_); }
+  // Whether serve_requests() has ended because the client closed the connection.
+  [[nodiscard]] bool has_client_closed() const { return has_client_closed_; }
 
  private:
   enum class State { kReading, kFinishing, kAborted };

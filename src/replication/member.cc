@@ -276,6 +276,8 @@ const proto::WriterRecord& Member::refresh_writer(VolumeId volume_id, VolumeStat
   state.writer.set_revision(volume_set_->revision);
   const auto holder = volume_set_->holders.find(volume_id);
   if (holder != volume_set_->holders.end()) state.writer.set_holder(holder->second);
+  const auto identity = volume_set_->holder_identities.find(volume_id);
+  if (identity != volume_set_->holder_identities.end()) *state.writer.mutable_identity() = identity->second;
   const auto rollback = volume_set_->rollbacks.find(volume_id);
   if (rollback != volume_set_->rollbacks.end()) *state.writer.mutable_rollback() = rollback->second;
   state.writer.set_is_retained(volume_set_->retained_ids.contains(volume_id));

@@ -147,6 +147,13 @@ proto::ReportTrafficRequest TrafficReporter::take_report(Duration interval, Dura
     report.add_blocking_grant_ids(to_number(grant_id));
   for (const auto& [volume_id, count] : connection_counts_)
     (*report.mutable_connection_counts())[to_number(volume_id)] = count;
+  std::erase_if(client_events_, [&](const auto& entry) {
+    return !connection_counts_.contains(entry.first) && delivered_sequence_ >= entry.second.sequence;
+  });
+  for (const auto& [volume_id, event] : client_events_) {
+    (event.is_interruption ? report.mutable_interrupted_volume_ids() : report.mutable_written_volume_ids())
+        ->Add(to_number(volume_id));
+  }
   if (!report.has_stalled()) {
     request_rate_ =
         static_cast<double>(report.within_budget_count()) / to_seconds(std::max(interval, kMinReportInterval));
@@ -171,6 +178,8 @@ Task<> TrafficReporter::deliver_report(proto::ReportTrafficRequest report) {
   report_finished_.notify_all();
   report.clear_shard_units();
   report.clear_connection_counts();
+  report.clear_interrupted_volume_ids();
+  report.clear_written_volume_ids();
   if (pool::has_requests(report)) included.push_back({report, now});
   if (!receipt) {
     add_undelivered_reports(std::move(included));

@@ -3,13 +3,19 @@
 #include <array>
 
 #include "base/log.h"
+#include "pool/state/retention.h"
+#include "replication/writer_record.h"
 
 namespace fedpool::vhost {
 namespace {
 
+using client::ClaimState;
+using proto::ExclusiveState;
 using Operation = BlockRequest::Operation;
+using WriteKind = client::WriteRequest::Kind;
 
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kReopenDelay = 1s;
 constexpr Duration kSizeCheckInterval = 2s;
 // Requests start only if the connection was open this recently. Each check costs a system call.
 constexpr Duration kMaxOpenCheckAge = 1ms;
@@ -28,6 +34,8 @@ bool is_transient(const Status& status) {
   return absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status) || absl::IsResourceExhausted(status) ||
          absl::IsAborted(status);
 }
+
+bool is_deletion(const Status& status) { return absl::IsNotFound(status) || pool::is_retention_error(status); }
 
 Status make_memory_error() {
   return absl::InvalidArgumentError("the front end has truncated a memory file, or its dirty log is too small");
@@ -52,8 +60,12 @@ BlockDevice::BlockDevice(DeviceContext context, ExportName name, GuestMemory& me
 
 BlockDevice::~BlockDevice() {
   tasks_.cancel_all();
-  end_writes(/*has_finished=*/!keeps_attachment_ && !expects_reconnection_);
-  if (volume_ && !keeps_attachment_) volume_->remove_connection();
+  admission_tasks_.cancel_all();
+  if (!volume_) return;
+  volume_->remove_guest(claimant_, /*has_finished=*/!keeps_attachment_ && !expects_reconnection_);
+  if (keeps_attachment_) return;
+  if (!has_failed_ || expects_reconnection_) volume_->record_interruption();
+  volume_->remove_connection();
 }
 
 void BlockDevice::fail(const Status& cause) {
@@ -62,31 +74,29 @@ void BlockDevice::fail(const Status& cause) {
   transport_.close_connection(cause);
 }
 
-void BlockDevice::begin_writes() {
-  if (is_ready_ && !queues_.empty() && !std::exchange(is_writer_, true)) volume_->add_writer();
-}
-
-void BlockDevice::end_writes(bool has_finished) {
-  if (std::exchange(is_writer_, false)) volume_->remove_writer(has_finished);
-}
-
 Task<> BlockDevice::watch_volume() {
   Result<std::shared_ptr<client::Volume>> volume;
   // The first delay lets the transport finish its construction.
-  for (Duration delay = 1us; !volume.ok(); delay = kRetryDelay) {
+  for (Duration delay = 1us; !volume.ok(); delay = std::clamp(2 * delay, kRetryDelay, kReopenDelay)) {
     co_await sleep_for(runtime_, delay);
     volume = co_await context_.open_volume(name_);
-    if (!volume.ok() && !is_transient(volume.status())) co_return fail(volume.status());
+    open_error_ = is_transient(volume.status()) ? absl::OkStatus() : volume.status();
+    changed_.notify_all();
+    if (!volume.ok() && (open_error_.ok() || is_running()) && error_log_.try_acquire(runtime_.get_time()))
+      log_warning("cannot open export={} for a guest yet: {}", name_.to_string(), get_message(volume.status()));
+    if (is_running() && is_deletion(open_error_)) admission_ = open_error_;
+    start_requests();
   }
   volume_ = *std::move(volume);
   name_.unique_id = volume_->get_unique_id();
+  admission_.reset();
   volume_->add_connection();
+  volume_->update_guest(claimant_);
   position_ = context_.nbd_server.add_position(name_);
   co_await volume_->wait_for_attachment_report();
   co_await position_->wait_before_first_request();
-  if (const Status status = transport_.check_volume(*volume_); !status.ok()) co_return fail(status);
   is_ready_ = true;
-  begin_writes();
+  if (is_running() && !awaits_queue()) admit_guest();
   changed_.notify_all();
   start_requests();
   while (true) {
@@ -97,18 +107,129 @@ Task<> BlockDevice::watch_volume() {
   }
 }
 
-Task<> BlockDevice::wait_for_volume() {
-  while (!is_ready_) co_await changed_.wait();
+Task<Status> BlockDevice::wait_for_volume() {
+  while (!is_ready_ && open_error_.ok()) co_await changed_.wait();
+  co_return open_error_;
+}
+
+// A reset of the device brings a new record, but the guest keeps its claim.
+void BlockDevice::set_guest_record(GuestRecord& record) {
+  if (record.guest_id == 0 && record_ != nullptr) {
+    record.guest_id = record_->guest_id;
+    if (record_->claim_state == ClaimState::kMigrated) record.claim_state = ClaimState::kMigrated;
+  }
+  record_ = &record;
+  claimant_.state = &record.claim_state;
+}
+
+bool BlockDevice::has_migrated() const {
+  return record_->volume_id.front() == 0 &&
+         std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.ring.has_been_used(); });
+}
+
+bool BlockDevice::awaits_queue() const {
+  return record_->started_queues.count() > queues_.size() || (has_migrated() && transport_.has_pending_queue());
+}
+
+// By the time of a reconnection or a migration, the socket may belong to another volume, or a rollback may have
+// invalidated the guest's caches.
+void BlockDevice::admit_guest() {
+  std::string volume_id = name_.unique_id;
+  volume_id.resize(record_->volume_id.size());
+  const auto is_bound = [&](auto& entry) { return entry.second.ring.bind_volume(name_.unique_id); };
+  if ((record_->volume_id.front() != 0 && !std::ranges::equal(record_->volume_id, volume_id)) ||
+      !std::ranges::all_of(queues_, is_bound)) {
+    return fail(absl::FailedPreconditionError("the running guest has used another volume than this socket has"));
+  }
+  if (admission_) return;
+  const uint64_t rollback_id = record_->served_rollback_id;
+  if (record_->has_stale_memory != 0) {
+    admission_ = absl::DataLossError(
+        "the source's gateway stopped during the guest's migration, so its memory lacks data that it has read; "
+        "restart the guest");
+  } else {
+    admission_ = rollback_id != 0 ? volume_->resume_client(rollback_id - 1) : absl::OkStatus();
+  }
+  if (admission_->ok()) {
+    start_writer();
+    set_activity(ExclusiveState::RUNNING);
+    if (rollback_id == 0) admission_tasks_.spawn(learn_rollback_id());
+  }
+  std::ranges::copy(volume_id, record_->volume_id.begin());
+  for (const auto& [index, queue] : queues_) handle_kick(index);
+}
+
+void BlockDevice::start_writer() {
+  claimant_.id = record_->guest_id;
+  if (claimant_.id <= replication::kNbdClaimantId)
+    claimant_.id = record_->guest_id = runtime_.get_random().draw_id<uint64_t>() | (replication::kNbdClaimantId + 1);
+  claimant_.state = &record_->claim_state;
+  writer_.emplace(runtime_, record_->writer_state, claimant_.id);
+  if (has_migrated()) {
+    uint16_t writer_tag = 0;
+    for (const auto& [index, queue] : queues_) writer_tag = std::max(writer_tag, queue.ring.get_next_writer_tag());
+    writer_->mark_migrated(writer_tag);
+    record_->claim_state = ClaimState::kMigrated;
+  }
+  is_recovering_ = true;
+  advance_recovery();
+  admission_tasks_.spawn(volume_->register_writer(*writer_));
+}
+
+// A write that passed a started one of the same block would lie between two effects of that.
+void BlockDevice::advance_recovery() {
+  bool has_started_chain = false;
+  is_recovering_ = false;
+  for (const auto& [index, queue] : queues_) {
+    has_started_chain |= !queue.is_broken && queue.ring.get_next_writer_tag() != 0;
+    is_recovering_ |= !queue.is_broken && queue.ring.has_inherited_chain();
+  }
+  if (std::exchange(has_started_chain_, has_started_chain) && !has_started_chain) {
+    for (const auto& [index, queue] : queues_) handle_kick(index);
+  }
+  if (!is_recovering_ && writer_) writer_->finish_recovery();
+}
+
+// The gateway's record can be outdated until it has fenced a shard. A guest that has migrated may send no request.
+Task<> BlockDevice::learn_rollback_id() {
+  for (; record_->served_rollback_id == 0; co_await sleep_for(runtime_, kReopenDelay)) {
+    if (record_->claim_state != ClaimState::kMigrated) continue;
+    if ((co_await volume_->get_allocation(0, kBlockBytes)).ok()) co_return record_rollback_id();
+  }
+}
+
+void BlockDevice::record_rollback_id() {
+  if (record_->served_rollback_id != 0) return;
+  if (const std::optional<uint64_t> rollback_id = volume_->get_served_rollback_id())
+    record_->served_rollback_id = *rollback_id + 1;
+}
+
+void BlockDevice::set_activity(ExclusiveState::Activity activity) {
+  claimant_.activity = activity;
+  if (claimant_.id != 0) volume_->update_guest(claimant_);
 }
 
 Status BlockDevice::start_queue(const RingAddresses& addresses, uint16_t size, bool has_event_index) {
   Virtqueue ring(memory_, size, has_event_index);
   FEDPOOL_RETURN_IF_ERROR(ring.map_rings(addresses));
   ring.recover_chains();
+  // QEMU discards the dirty log when a connection ends.
+  if (!std::exchange(has_started_queue_, true)) memory_.mark_all_dirty();
+  if (record_ == nullptr) set_guest_record(*(own_record_ = std::make_unique<GuestRecord>()));
+  if (record_->volume_id.front() == 0 && ring.has_unsynchronized_log()) record_->has_stale_memory = 1;
+  if (!memory_.is_logging()) ring.end_logging();
   queues_.try_emplace(addresses.index, *this, addresses.index, std::move(ring));
-  begin_writes();
+  record_->started_queues.set(addresses.index);
+  if (is_ready_ && (admission_ || !awaits_queue())) admit_guest();
   transport_.send_interrupt(addresses.index);  // An earlier gateway may have ended between a completion and its signal.
   handle_kick(addresses.index);
+  return absl::OkStatus();
+}
+
+Status BlockDevice::remap_queue(const RingAddresses& addresses) {
+  Virtqueue& ring = queues_.at(addresses.index).ring;
+  FEDPOOL_RETURN_IF_ERROR(ring.map_rings(addresses));
+  if (!memory_.is_logging()) ring.end_logging();
   return absl::OkStatus();
 }
 
@@ -120,13 +241,21 @@ void BlockDevice::set_queue_enabled(uint32_t index, bool is_enabled) {
 Task<uint16_t> BlockDevice::stop_queue(uint32_t index) {
   Queue& queue = queues_.at(index);
   queue.is_enabled = false;
+  if (is_ready_ && queue.has_request()) admit_guest();  // No further queue starts.
   while (queue.request_count > 0 || queue.has_request()) co_await changed_.wait();
+  queue.ring.end_logging();
   send_interrupt(queue);
   const uint16_t next_index = queue.ring.get_next_available_index();
   std::erase(scheduled_queues_, &queue);
   queues_.erase(index);
-  // The end of a live migration. A guest that is only paused or reset keeps an exclusive volume.
-  if (queues_.empty() && memory_.is_logging()) end_writes(/*has_finished=*/true);
+  record_->started_queues.reset(index);
+  if (!is_running()) {
+    admission_.reset();
+    admission_tasks_.cancel_all();
+    writer_.reset();
+    is_recovering_ = has_started_chain_ = false;
+    set_activity(memory_.is_logging() ? ExclusiveState::MIGRATING : ExclusiveState::STOPPED);
+  }
   co_return next_index;
 }
 
@@ -138,7 +267,7 @@ void BlockDevice::handle_kick(uint32_t index) {
 }
 
 void BlockDevice::start_requests() {
-  if (!is_ready_ || has_failed_) return;
+  if (!admission_ || has_failed_) return;
   if (const TimePoint now = runtime_.get_time(); now >= next_open_check_time_) {
     next_open_check_time_ = now + kMaxOpenCheckAge;
     if (transport_.is_disconnected()) return fail(absl::OkStatus());
@@ -150,22 +279,30 @@ void BlockDevice::start_requests() {
     if (request_count_ > 0 && !memory_account_.can_add_bytes(kRequestStateBytes + kBlockBytes)) return;
     Queue& queue = *scheduled_queues_.front();
     scheduled_queues_.pop_front();
-    queue.is_scheduled = queue.has_request();
+    queue.is_scheduled = queue.has_request() && (!has_started_chain_ || queue.ring.get_next_writer_tag() != 0);
     if (queue.is_scheduled) {
       scheduled_queues_.push_back(&queue);
       step_bytes += start_request(queue);
+      if (is_recovering_) advance_recovery();
     }
     if (memory_.is_damaged()) fail(make_memory_error());
   }
 }
 
 uint64_t BlockDevice::start_request(Queue& queue) {
+  WriteKind kind = queue.ring.has_inherited_chain() ? WriteKind::kQueued : WriteKind::kNew;
+  if (queue.ring.get_next_writer_tag() != 0) kind = WriteKind::kStarted;
   Result<DescriptorChain> chain = queue.ring.take_chain();
   if (!chain.ok()) {
     break_queue(queue, chain.status());
     return kRequestStateBytes;
   }
-  BlockRequest request = parse_request(*std::move(chain), memory_, volume_->get_size_bytes());
+  BlockRequest request = parse_request(*std::move(chain), memory_, volume_ ? volume_->get_size_bytes() : 0);
+  if (!admission_->ok()) {
+    log_failure(request, *admission_);
+    request = {.chain = std::move(request.chain), .status_address = request.status_address};
+    request.status = VIRTIO_BLK_S_IOERR;
+  }
   const uint64_t scale = request.operation == Operation::kWriteZeroes ? kZeroingBytesPerStateByte : 1;
   uint64_t buffer_bytes = std::min(request.length / scale, kMaxPartBytes);
   uint64_t part_bytes = kMaxPartBytes;
@@ -180,11 +317,18 @@ uint64_t BlockDevice::start_request(Queue& queue) {
   ++request_count_;
   ++queue.request_count;
   memory_account_.set_held_bytes(request_bytes_ += charge_bytes, 0);
-  tasks_.spawn(run_request(queue, std::move(request), part_bytes * scale, charge_bytes));
+  tasks_.spawn(run_request(queue, std::move(request), kind, part_bytes * scale, charge_bytes));
   return charge_bytes;
 }
 
-Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, uint64_t part_bytes, uint64_t charge_bytes) {
+Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, WriteKind kind, uint64_t part_bytes,
+                                uint64_t charge_bytes) {
+  std::optional<client::WriteRequest> write;
+  if (request.operation == Operation::kWrite || request.operation == Operation::kWriteZeroes) {
+    write.emplace(*writer_, request.offset, request.length, kind);
+    if (write->has_predecessor()) co_await write->wait_for_predecessors();
+    queue.ring.mark_started(request.chain.head, writer_->get_tag());
+  }
   if (request.operation == Operation::kRead && !has_started_read_) {
     co_await position_->wait_before_first_read();
     has_started_read_ = true;
@@ -205,8 +349,7 @@ Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, uint64_t par
           return !has_failed_ && request.chain.writable.write_bytes(memory_, buffer);
         });
       } else {
-        status = co_await (data.empty() ? volume_->write_zeroes(offset, length, transport_)
-                                        : volume_->write(offset, data, transport_));
+        status = co_await volume_->write_part(*write, offset, length, data, transport_);
       }
       if (status.ok() || !should_retry(request, status)) break;
       co_await sleep_for(runtime_, kRetryDelay);
@@ -219,7 +362,11 @@ Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, uint64_t par
     // A part may complete at once, and must not keep the event loop from the other volumes.
     if (offset < end) co_await sleep_for(runtime_, 1us);
   }
-  if (!has_failed_) finish_request(queue, request);
+  if (!has_failed_) {
+    finish_request(queue, request);
+    if (write) write->mark_completed();
+  }
+  write.reset();
   --request_count_;
   memory_account_.set_held_bytes(request_bytes_ -= charge_bytes, 0);
   if (--queue.request_count == 0) changed_.notify_all();
@@ -229,11 +376,14 @@ Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, uint64_t par
 bool BlockDevice::should_retry(const BlockRequest& request, const Status& status) {
   if (transport_.is_disconnected()) fail(absl::OkStatus());
   if (has_failed_) return false;
-  if (error_log_.try_acquire(runtime_.get_time())) {
-    log_warning("{} a vhost-user request to export={} at offset={}: {}", is_transient(status) ? "retrying" : "failing",
-                name_.to_string(), request.offset, get_message(status));
-  }
+  log_failure(request, status);
   return is_transient(status);
+}
+
+void BlockDevice::log_failure(const BlockRequest& request, const Status& status) {
+  if (!error_log_.try_acquire(runtime_.get_time())) return;
+  log_warning("{} a vhost-user request to export={} at offset={}: {}", is_transient(status) ? "retrying" : "failing",
+              name_.to_string(), request.offset, get_message(status));
 }
 
 void BlockDevice::finish_request(Queue& queue, BlockRequest& request) {
@@ -247,7 +397,7 @@ void BlockDevice::finish_request(Queue& queue, BlockRequest& request) {
       request.status = VIRTIO_BLK_S_IOERR;
     }
   }
-  if (request.status == VIRTIO_BLK_S_OK) transport_.record_success(*volume_);
+  if (request.status == VIRTIO_BLK_S_OK) record_rollback_id();
   if (!memory_.write_bytes(request.status_address, get_object_bytes(request.status))) {
     return break_queue(queue, absl::InvalidArgumentError("the status byte of a request is outside the memory table"));
   }
@@ -262,6 +412,7 @@ void BlockDevice::break_queue(Queue& queue, const Status& cause) {
                 name_.to_string(), get_message(cause));
   }
   queue.is_broken = true;
+  if (is_recovering_) advance_recovery();
   transport_.report_queue_error(queue.index);
   changed_.notify_all();
 }

@@ -11,23 +11,27 @@
 #include "nbd/server.h"
 #include "runtime/condition.h"
 #include "vhost/block_request.h"
+#include "vhost/guest_record.h"
 
 namespace fedpool::vhost {
 
 // The connection to a device's front end. No method may destroy the device.
 class DeviceTransport : public client::RequestOrigin {
  public:
+  [[nodiscard]] client::Claimant* find_claimant() const override { return &claimant_; }
+
   virtual void send_interrupt(uint32_t queue_index) = 0;
   // The queue takes no further request until it is started again.
   virtual void report_queue_error(uint32_t queue_index) = 0;
-  // Called before the first request. A failure closes the connection.
-  virtual Status check_volume(client::Volume& volume) = 0;
-  // Called before the guest can see the completion of a successful request.
-  virtual void record_success(client::Volume& /*volume*/) {}
+  // Whether the front end has set up a queue that it has not started yet.
+  [[nodiscard]] virtual bool has_pending_queue() const { return false; }
   // Called after each periodic lookup of the volume's size.
   virtual void handle_size_check() = 0;
   // Must destroy the device soon, and before the front end can notice the close.
   virtual void close_connection(const Status& cause) = 0;
+
+ private:
+  mutable client::Claimant claimant_;
 };
 
 // The references must outlive each device.
@@ -44,6 +48,8 @@ struct DeviceContext {
 // in their rings.
 //
 // A request waits for as long as the cluster is unavailable or full, because a guest cannot recover from an I/O error.
+// A guest whose volume is deleted or rolled back keeps its connection, and its requests fail. One that has used another
+// volume loses its connection, so that it can continue once the socket has the right one.
 class BlockDevice {
  public:
   // Opens the volume in the background.
@@ -54,7 +60,11 @@ class BlockDevice {
 
   // Null until the volume is open.
   [[nodiscard]] client::Volume* get_volume() const { return is_ready_ ? volume_.get() : nullptr; }
-  Task<> wait_for_volume();
+  // Fails if the volume cannot be opened for a lasting cause.
+  Task<Status> wait_for_volume();
+  // Requires that no queue is started. `record` must be valid until the next call returns, or the destruction.
+  void set_guest_record(GuestRecord& record);
+  [[nodiscard]] bool is_running() const { return !queues_.empty(); }
   // Keeps the volume guarded against a deletion after the destruction, for a gateway that restarts.
   void keep_attachment() { keeps_attachment_ = true; }
   // Ends all access to the guest's memory, and closes the connection.
@@ -64,7 +74,7 @@ class BlockDevice {
   // Requires a queue that is not started, and a `size` as for Virtqueue. Resubmits the requests in flight.
   Status start_queue(const RingAddresses& addresses, uint16_t size, bool has_event_index);
   // These require a started queue.
-  Status remap_queue(const RingAddresses& addresses) { return queues_.at(addresses.index).ring.map_rings(addresses); }
+  Status remap_queue(const RingAddresses& addresses);
   void set_queue_enabled(uint32_t index, bool is_enabled);
   // Waits for the queue's requests in flight, and returns the next index of its available ring.
   Task<uint16_t> stop_queue(uint32_t index);
@@ -89,15 +99,25 @@ class BlockDevice {
   };
 
   Task<> watch_volume();
-  // Both are idempotent. See Volume::add_writer().
-  void begin_writes();
-  void end_writes(bool has_finished);
+  [[nodiscard]] bool has_migrated() const;
+  // Whether a queue that may have a started write is yet to start.
+  [[nodiscard]] bool awaits_queue() const;
+  // Requires the open volume and a started queue. Decides whether the guest may use the volume.
+  void admit_guest();
+  void start_writer();
+  // Lets the other requests follow the recovered ones, and ends the writer's recovery.
+  void advance_recovery();
+  Task<> learn_rollback_id();
+  void record_rollback_id();
+  void set_activity(proto::ExclusiveState::Activity activity);
   void start_requests();
   // Returns an estimate of the processor time, in bytes copied.
   uint64_t start_request(Queue& queue);
-  Task<> run_request(Queue& queue, BlockRequest request, uint64_t part_bytes, uint64_t charge_bytes);
+  Task<> run_request(Queue& queue, BlockRequest request, client::WriteRequest::Kind kind, uint64_t part_bytes,
+                     uint64_t charge_bytes);
   // Returns whether to send the part again, after a delay.
   [[nodiscard]] bool should_retry(const BlockRequest& request, const Status& status);
+  void log_failure(const BlockRequest& request, const Status& status);
   void finish_request(Queue& queue, BlockRequest& request);
   void break_queue(Queue& queue, const Status& cause);
   void send_interrupt(Queue& queue);
@@ -110,12 +130,22 @@ class BlockDevice {
   DeviceTransport& transport_;
   std::shared_ptr<client::Volume> volume_;
   std::unique_ptr<nbd::ConnectionPosition> position_;
+  Status open_error_;  // Of the latest attempt, unless its cause is transient.
   bool is_ready_ = false;
+  bool has_started_queue_ = false;
   bool has_started_read_ = false;
   bool has_failed_ = false;
   bool keeps_attachment_ = false;
   bool expects_reconnection_ = false;  // This side has closed the connection.
-  bool is_writer_ = false;
+
+  std::unique_ptr<GuestRecord> own_record_;  // For a front end that keeps none.
+  GuestRecord* record_ = nullptr;            // Not null once a queue has started.
+  client::Claimant& claimant_ = *transport_.find_claimant();
+  // Set while the started queues run requests. If it is an error, they fail.
+  std::optional<Status> admission_;
+  std::optional<client::PersistentWriter> writer_;  // Set while admission_ is OK.
+  bool is_recovering_ = false;                      // A queue has a chain from before its start.
+  bool has_started_chain_ = false;                  // One of these is a write that an earlier device has started.
 
   std::map<uint32_t, Queue> queues_;     // The started ones, by index.
   std::deque<Queue*> scheduled_queues_;  // Those that may have a request, in round-robin order.
@@ -127,7 +157,8 @@ class BlockDevice {
   std::shared_ptr<nbd::Usage> pool_usage_;
   nbd::MemoryAccount memory_account_;
   Throttle error_log_{10s};
-  Condition changed_{runtime_};  // is_ready_ is set, or a queue has become idle or broken.
+  Condition changed_{runtime_};  // An attempt to open the volume has ended, or a queue has become idle or broken.
+  TaskScope admission_tasks_;
   TaskScope tasks_;
 };
 

@@ -2,14 +2,15 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/sysinfo.h>
 
 #include <bit>
 #include <cstring>
 #include <filesystem>
 
 #include "runtime/linux/socket_stream.h"
+#include "vhost/event_signaler.h"
 
 namespace fedpool::vhost {
 namespace {
@@ -17,16 +18,8 @@ namespace {
 constexpr uint64_t kFeatures = kDeviceFeatures | kFeatureLogAll | kFeatureProtocol;
 constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolSharedLog | kProtocolReplyAck |
                                        kProtocolBackendChannel | kProtocolConfig | kProtocolInflightRegion;
-// The rings record the requests in flight. The inflight region holds the volume's ID, padded with zeros, and then
-// Volume::get_served_rollback_id() + 1 as of the guest's first successful request, or 0 before that.
-constexpr size_t kVolumeIdBytes = 56;
-constexpr size_t kInflightRegionBytes = kVolumeIdBytes + sizeof(uint64_t);
-
-std::optional<uint64_t> load_rollback_id(ByteSpan inflight_region) {
-  uint64_t value = 0;
-  std::memcpy(&value, &inflight_region[kVolumeIdBytes], sizeof(value));
-  return value == 0 ? std::nullopt : std::optional(value - 1);
-}
+// Covers guest addresses of 47 bits.
+constexpr uint64_t kMaxLogBytes = 4 * kGiB;
 
 Status make_message_error(const Message& message) {
   return absl::InvalidArgumentError(
@@ -42,7 +35,15 @@ bool prepare_event(const FileDescriptor& event) {
 }
 
 void signal_event(const FileDescriptor& event) {
-  if (event.is_open()) eventfd_write(event.get(), 1);
+  thread_local EventSignaler signaler;
+  signaler.signal_event(event);
+}
+
+// The front ends of a gateway share its address space, which a sparse file could exhaust.
+uint64_t get_max_memory_bytes() {
+  struct sysinfo system{};
+  sysinfo(&system);
+  return std::max<uint64_t>(256 * kGiB, 2 * (system.totalram + system.totalswap) * system.mem_unit);
 }
 
 }  // namespace
@@ -71,36 +72,15 @@ void Connection::send_interrupt(uint32_t queue_index) { signal_event(queues_.at(
 
 void Connection::report_queue_error(uint32_t queue_index) { signal_event(queues_.at(queue_index).error_event); }
 
-// The front end keeps the region while it reconnects. By then the socket may belong to another volume, or a rollback
-// may have invalidated the guest's caches.
-Status Connection::check_volume(client::Volume& volume) {
-  if (!inflight_file_) return absl::OkStatus();
-  const std::span<uint8_t> region = inflight_file_->get_bytes().first(kVolumeIdBytes);
-  std::string expected = volume.get_unique_id();
-  expected.resize(region.size());
-  if (region.front() == 0) std::ranges::copy(expected, region.begin());
-  if (to_text(region) != expected) {
-    return absl::FailedPreconditionError("the running guest has used another volume on this socket");
-  }
-  const std::optional<uint64_t> rollback_id = load_rollback_id(inflight_file_->get_bytes());
-  return rollback_id ? volume.resume_client(*rollback_id) : absl::OkStatus();
-}
-
-// The gateway's record can be outdated until a request has fenced a shard, so check_volume() cannot store the ID.
-void Connection::record_success(client::Volume& volume) {
-  if (!inflight_file_ || load_rollback_id(inflight_file_->get_bytes())) return;
-  if (const std::optional<uint64_t> rollback_id = volume.get_served_rollback_id()) {
-    const uint64_t value = *rollback_id + 1;
-    std::memcpy(&inflight_file_->get_bytes()[kVolumeIdBytes], &value, sizeof(value));
-  }
+bool Connection::has_pending_queue() const {
+  return std::ranges::any_of(
+      queues_, [&](const auto& entry) { return entry.second.kick_watch && !device_.is_queue_started(entry.first); });
 }
 
 // QEMU reads no config when it reconnects, and ignores this message while its device is stopped. So it is repeated.
 void Connection::handle_size_check() {
   const client::Volume* const volume = device_.get_volume();
-  const bool is_running =
-      std::ranges::any_of(queues_, [&](auto& entry) { return device_.is_queue_started(entry.first); });
-  if (backend_channel_.is_open() && is_running && volume->get_size_bytes() != reported_volume_bytes_) {
+  if (backend_channel_.is_open() && device_.is_running() && volume->get_size_bytes() != reported_volume_bytes_) {
     send_message(backend_channel_.get(), {kConfigChangeMessage}, {}).IgnoreError();
   }
 }
@@ -128,21 +108,21 @@ Task<Status> Connection::handle_message(Message& message) {
     case MessageType::kGetQueueCount:
       co_return send_reply(message, get_object_bytes(uint64_t{kMaxQueueCount}));
     case MessageType::kGetConfig:
-      co_await device_.wait_for_volume();
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await device_.wait_for_volume());
       co_return send_config(message);
     case MessageType::kGetRingBase:
       co_return co_await stop_queue(message);
     case MessageType::kGetInflightRegion:
       co_return send_inflight_region(message);
     case MessageType::kSetLogBase:
-      FEDPOOL_CO_RETURN_IF_ERROR(map_file_range(message, log_file_));
-      memory_.set_dirty_log(log_file_->get_bytes());
-      FEDPOOL_CO_RETURN_IF_ERROR(update_queues());
+      FEDPOOL_CO_RETURN_IF_ERROR(set_dirty_log(message));
       co_return send_reply(message, get_object_bytes(uint64_t{0}));
     default:
       Status status = apply_setting(message);
       if (status.ok()) status = update_queues();
-      if ((message.header.flags & kFlagNeedsReply) != 0 && (protocol_features_ & kProtocolReplyAck) != 0) {
+      // If its device was stopped, QEMU 7.2 reconnects without a handshake, and relies on the earlier one.
+      if ((message.header.flags & kFlagNeedsReply) != 0 &&
+          (protocol_features_.value_or(kProtocolReplyAck) & kProtocolReplyAck) != 0) {
         status.Update(send_reply(message, get_object_bytes(uint64_t{!status.ok()})));
       }
       co_return status;
@@ -176,11 +156,7 @@ Status Connection::apply_setting(Message& message) {
       backend_channel_ = std::move(message.descriptors.front());
       return absl::OkStatus();
     case MessageType::kSetInflightRegion:
-      if (message.get_value<FileRange>().value_or(FileRange()).size_bytes != kInflightRegionBytes) {
-        return absl::FailedPreconditionError("the running guest has used another kind of back end on this socket");
-      }
-      FEDPOOL_RETURN_IF_ERROR(map_file_range(message, inflight_file_));
-      return device_.get_volume() ? check_volume(*device_.get_volume()) : absl::OkStatus();
+      return set_inflight_region(message);
     default:
       return make_message_error(message);
   }
@@ -204,18 +180,36 @@ Status Connection::send_config(const Message& request) {
 Status Connection::send_inflight_region(const Message& request) {
   if (!request.get_value<FileRange>()) return make_message_error(request);
   const FileDescriptor file(memfd_create("fedpool-inflight", MFD_CLOEXEC));
-  if (!file.is_open() || ftruncate(file.get(), kInflightRegionBytes) != 0) {
+  if (!file.is_open() || ftruncate(file.get(), kAnnouncedRegionBytes) != 0) {
     return absl::ErrnoToStatus(errno, "cannot create the inflight region");
   }
   std::string payload = request.payload;
-  payload.replace(0, sizeof(FileRange), to_text(get_object_bytes(FileRange{.size_bytes = kInflightRegionBytes})));
+  payload.replace(0, sizeof(FileRange), to_text(get_object_bytes(FileRange{.size_bytes = kAnnouncedRegionBytes})));
   return send_reply(request, to_bytes(payload), std::array{file.get()});
+}
+
+// The file of a guest that has started under 0.5.0 grows too.
+Status Connection::set_inflight_region(const Message& message) {
+  const std::optional range = message.get_value<FileRange>();
+  if (!range || message.descriptors.size() != 1 || device_.is_running()) return make_message_error(message);
+  const int descriptor = message.descriptors.front().get();
+  if (range->size_bytes != kAnnouncedRegionBytes || range->offset != 0)
+    return absl::FailedPreconditionError("the running guest has used another kind of back end on this socket");
+  if (lseek(descriptor, 0, SEEK_END) < off_t{sizeof(GuestRecord)} && ftruncate(descriptor, sizeof(GuestRecord)) != 0)
+    return absl::ErrnoToStatus(errno, "cannot extend the inflight region");
+  Result<std::unique_ptr<MappedFile>> file = MappedFile::create(descriptor, {sizeof(GuestRecord)}, memory_);
+  FEDPOOL_RETURN_IF_ERROR(file.status());
+  device_.set_guest_record(*reinterpret_cast<GuestRecord*>((*file)->get_bytes().data()));
+  inflight_file_ = *std::move(file);
+  return absl::OkStatus();
 }
 
 Task<Status> Connection::stop_queue(const Message& request) {
   const std::optional state = request.get_value<RingState>();
   if (!state || state->index >= kMaxQueueCount) co_return make_message_error(request);
   QueueSettings& queue = queues_[state->index];
+  // The queue has run on an earlier connection. After an empty reply, QEMU takes the index from the guest's memory.
+  if (!protocol_features_ && !queue.addresses) co_return send_reply(request, {});
   queue.kick_watch.reset();
   if (device_.is_queue_started(state->index)) queue.base_index = co_await device_.stop_queue(state->index);
   if (close_cause_) co_return absl::CancelledError("the requests were cancelled");
@@ -226,7 +220,7 @@ Task<Status> Connection::stop_queue(const Message& request) {
 Status Connection::set_features(const Message& message) {
   const std::optional features = message.get_value<uint64_t>();
   if (!features) return make_message_error(message);
-  (message.header.type == MessageType::kSetFeatures ? features_ : protocol_features_) = *features;
+  (message.header.type == MessageType::kSetFeatures ? features_ : protocol_features_.emplace()) = *features;
   if ((features_ & (1ULL << VIRTIO_F_RING_PACKED | 1ULL << VIRTIO_F_ACCESS_PLATFORM)) != 0) {
     return absl::InvalidArgumentError(fmt::format("features={:#x} include packed rings or an IOMMU", features_));
   }
@@ -239,9 +233,12 @@ Status Connection::set_memory_table(const Message& message) {
   if (!header || header->region_count != message.descriptors.size()) return make_message_error(message);
   std::vector<std::unique_ptr<MappedFile>> files;
   std::vector<MemoryRegion> regions;
+  uint64_t free_bytes = get_max_memory_bytes();
   for (size_t index = 0; index < header->region_count; ++index) {
     const auto region = message.get_value<RegionDescription>(sizeof(*header) + index * sizeof(RegionDescription));
     if (!region || region->size_bytes > UINT64_MAX - region->guest_address) return make_message_error(message);
+    if (region->size_bytes > std::exchange(free_bytes, free_bytes - region->size_bytes))
+      return absl::InvalidArgumentError(fmt::format("the guest's memory exceeds {} bytes", get_max_memory_bytes()));
     auto file =
         MappedFile::create(message.descriptors[index].get(), {region->size_bytes, region->file_offset}, memory_);
     FEDPOOL_RETURN_IF_ERROR(file.status());
@@ -253,13 +250,14 @@ Status Connection::set_memory_table(const Message& message) {
   return absl::OkStatus();
 }
 
-Status Connection::map_file_range(const Message& message, std::unique_ptr<MappedFile>& file) {
+Status Connection::set_dirty_log(const Message& message) {
   const std::optional range = message.get_value<FileRange>();
-  if (!range || message.descriptors.size() != 1) return make_message_error(message);
-  Result<std::unique_ptr<MappedFile>> mapped = MappedFile::create(message.descriptors.front().get(), *range, memory_);
-  FEDPOOL_RETURN_IF_ERROR(mapped.status());
-  file = *std::move(mapped);
-  return absl::OkStatus();
+  if (!range || range->size_bytes > kMaxLogBytes || message.descriptors.size() != 1) return make_message_error(message);
+  Result<std::unique_ptr<MappedFile>> file = MappedFile::create(message.descriptors.front().get(), *range, memory_);
+  FEDPOOL_RETURN_IF_ERROR(file.status());
+  log_file_ = *std::move(file);
+  memory_.set_dirty_log(log_file_->get_bytes());
+  return update_queues();
 }
 
 Status Connection::set_ring_state(const Message& message) {

@@ -32,8 +32,7 @@ class Connection final : private DeviceTransport {
 
   void send_interrupt(uint32_t queue_index) override;
   void report_queue_error(uint32_t queue_index) override;
-  Status check_volume(client::Volume& volume) override;
-  void record_success(client::Volume& volume) override;
+  [[nodiscard]] bool has_pending_queue() const override;
   void handle_size_check() override;
   void close_connection(const Status& cause) override;
 
@@ -44,10 +43,11 @@ class Connection final : private DeviceTransport {
   Status send_reply(const Message& request, ByteSpan payload, std::span<const int> descriptors = {});
   Status send_config(const Message& request);
   Status send_inflight_region(const Message& request);
+  Status set_inflight_region(const Message& message);
   Task<Status> stop_queue(const Message& request);
   Status set_features(const Message& message);
   Status set_memory_table(const Message& message);
-  Status map_file_range(const Message& message, std::unique_ptr<MappedFile>& file);
+  Status set_dirty_log(const Message& message);
   Status set_ring_state(const Message& message);
   Status set_ring_addresses(const Message& message);
   Status set_ring_event(Message& message);
@@ -59,7 +59,7 @@ class Connection final : private DeviceTransport {
   FileDescriptor backend_channel_;
   MessageReader reader_;
   uint64_t features_ = 0;
-  uint64_t protocol_features_ = 0;
+  std::optional<uint64_t> protocol_features_;
   uint64_t reported_volume_bytes_ = 0;  // In the latest reply to kGetConfig.
   GuestMemory memory_;
   std::vector<std::unique_ptr<MappedFile>> region_files_;

@@ -49,6 +49,20 @@ void GuestMemory::mark_dirty(uint64_t guest_address, uint64_t length) {
   }
 }
 
+void GuestMemory::mark_all_dirty() {
+  constexpr uint64_t kBytesPerLogByte = 8 * kLogPageBytes;
+  if (!is_logging_) return;
+  for (const MemoryRegion& region : regions_) {
+    const uint64_t length = region.bytes.size();
+    const uint64_t edge_length = std::min(length, kBytesPerLogByte);
+    mark_dirty(region.guest_address, edge_length);
+    mark_dirty(region.guest_address + length - edge_length, edge_length);
+    const uint64_t begin = region.guest_address / kBytesPerLogByte + 1;
+    const uint64_t end = (region.guest_address + length) / kBytesPerLogByte;
+    if (begin < end && end <= dirty_log_.size()) std::ranges::fill(dirty_log_.subspan(begin, end - begin), 0xFF);
+  }
+}
+
 uint8_t* GuestMemory::find_ring(uint64_t front_end_address, uint64_t length, size_t alignment) const {
   for (const MemoryRegion& region : regions_) {
     const uint64_t offset = front_end_address - region.front_end_address;

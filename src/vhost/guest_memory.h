@@ -28,6 +28,7 @@ class GuestMemory {
   [[nodiscard]] bool write_bytes(uint64_t guest_address, ByteSpan input);
   // Call it after the write. Does nothing unless logging is enabled.
   void mark_dirty(uint64_t guest_address, uint64_t length);
+  void mark_all_dirty();
   // Returns null unless the range is within one region, and aligned. The result is valid until set_regions().
   [[nodiscard]] uint8_t* find_ring(uint64_t front_end_address, uint64_t length, size_t alignment) const;
 

@@ -17,6 +17,16 @@ constexpr uint32_t kInFlightTag = 0xFED0'0000;
 // The lower half is the head with whose entry this one is being exchanged.
 constexpr uint32_t kExchangeTag = 0xFED1'0000;
 
+// For an entry that has lost its own during its completion.
+constexpr uint16_t kUnknownWriterTag = 1;
+
+// In the used ring's flags. Without the event index, the first is the lowest bit of the index at which the entries end.
+constexpr uint16_t kEndParityFlag = 1 << 1;
+constexpr uint16_t kLoggedFlag = 1 << 2;
+// The remaining bits are 0, or a checksum of the volume's ID.
+constexpr int kChecksumShift = 3;
+constexpr uint32_t kChecksumModulus = 8191;
+
 // Linux ignores the queue size in an indirect table.
 constexpr size_t kMaxChainLength = kMaxQueueSize;
 
@@ -46,20 +56,36 @@ Virtqueue::Virtqueue(GuestMemory& memory, uint16_t size, bool has_event_index)
 Status Virtqueue::map_rings(const RingAddresses& addresses) {
   descriptors_ = reinterpret_cast<vring_desc*>(
       memory_.find_ring(addresses.descriptor_address, size_ * sizeof(vring_desc), VRING_DESC_ALIGN_SIZE));
-  available_ = reinterpret_cast<vring_avail*>(memory_.find_ring(
-      addresses.available_address, sizeof(vring_avail) + (size_ + 1) * sizeof(uint16_t), VRING_AVAIL_ALIGN_SIZE));
-  used_ = reinterpret_cast<vring_used*>(
-      memory_.find_ring(addresses.used_address, sizeof(vring_used) + size_ * sizeof(vring_used_elem) + sizeof(uint16_t),
-                        VRING_USED_ALIGN_SIZE));
+  available_ = reinterpret_cast<vring_avail*>(
+      memory_.find_ring(addresses.available_address, sizeof(vring_avail) + size_ * sizeof(uint16_t) + get_event_bytes(),
+                        VRING_AVAIL_ALIGN_SIZE));
+  used_ = reinterpret_cast<vring_used*>(memory_.find_ring(
+      addresses.used_address, sizeof(vring_used) + size_ * sizeof(vring_used_elem) + get_event_bytes(),
+      VRING_USED_ALIGN_SIZE));
   log_address_ = (addresses.flags & kRingFlagLog) != 0 ? std::optional(addresses.log_address) : std::nullopt;
   if (descriptors_ != nullptr && available_ != nullptr && used_ != nullptr) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("a ring of queue_index={} is misaligned or outside the memory table", addresses.index));
 }
 
+// Without the event index, a driver need not reserve avail_event. The tags then end the list. They miss only a single
+// entry that is partly completed.
+uint16_t Virtqueue::count_entries() const {
+  if (has_event_index_) return load_field(get_available_event()) - used_index_;
+  const auto get_tag = [&](uint16_t offset) {
+    return load_field(used_->ring[get_slot(used_index_ + offset)].len) & kTagMask;
+  };
+  const uint16_t max_count = std::min<uint16_t>(size_, load_field(available_->idx) - used_index_);
+  uint16_t count = 1;
+  while (count < max_count && get_tag(count) == kInFlightTag) ++count;
+  if (count > 1 || get_tag(0) == kInFlightTag) return count;
+  const bool has_parity = flags_ >> kChecksumShift != 0;
+  return has_parity && ((flags_ & kEndParityFlag) != 0) != (used_index_ % 2 != 0) ? 1 : 0;
+}
+
 // Returns no entries for rings that no gateway has used, whose avail_event can have any value.
 std::vector<Virtqueue::Entry> Virtqueue::read_entries() const {
-  const uint16_t count = load_field(get_available_event()) - used_index_;
+  const uint16_t count = count_entries();
   if (count > size_ || count > static_cast<uint16_t>(load_field(available_->idx) - used_index_)) return {};
   std::vector<Entry> entries;
   std::optional<uint16_t> exchanged_head;
@@ -69,16 +95,22 @@ std::vector<Virtqueue::Entry> Virtqueue::read_entries() const {
     // The first entry may be partly completed.
     if (offset > 0 && (length & kTagMask) != kInFlightTag) return {};
     if ((length & kTagMask) == kExchangeTag) exchanged_head = length;
-    entries.push_back({static_cast<uint16_t>(load_field(element.id)), static_cast<uint16_t>(length)});
+    const uint32_t id = load_field(element.id);
+    entries.push_back({static_cast<uint16_t>(id), static_cast<uint16_t>(length), static_cast<uint16_t>(id >> 16)});
+    const bool is_completed = (length & kTagMask) != kInFlightTag && (!exchanged_head || *exchanged_head == id);
+    if (is_completed && entries.back().writer_tag == 0) entries.back().writer_tag = kUnknownWriterTag;
   }
   if (exchanged_head && std::ranges::count(entries, *exchanged_head, &Entry::head) == 0) {
-    entries.front().head = *exchanged_head;
+    entries.front() = {*exchanged_head, entries.front().available_index, kUnknownWriterTag};
   }
   return entries;
 }
 
 void Virtqueue::recover_chains() {
   used_index_ = signaled_used_index_ = next_available_index_ = load_field(used_->idx);
+  flags_ = load_field(used_->flags) & ~VRING_USED_F_NO_NOTIFY;
+  has_been_used_ = flags_ != 0 || used_index_ != 0;
+  has_unsynchronized_log_ = (flags_ & kLoggedFlag) != 0;
   std::vector<Entry> entries =
       FEDPOOL_PLANTED_BUG("vhost.assume_ordered_completion") ? std::vector<Entry>() : read_entries();
   std::erase_if(entries, [this](Entry entry) {
@@ -87,12 +119,36 @@ void Virtqueue::recover_chains() {
     return false;
   });
   known_available_index_ = next_available_index_;
-  store_field(get_available_event(), next_available_index_);
-  store_field(used_->flags, 0);
-  mark_used_ring_dirty();
-  std::ranges::sort(entries, {},
-                    [this](Entry entry) -> uint16_t { return next_available_index_ - entry.available_index; });
+  store_end_index();
+  store_flags(flags_);
+  inherited_available_count_ = std::min<uint16_t>(load_field(available_->idx) - next_available_index_, size_);
+  std::ranges::sort(entries, {}, [this](Entry entry) {
+    return std::pair<bool, uint16_t>(entry.writer_tag != 0, next_available_index_ - entry.available_index);
+  });
   for (const Entry entry : entries) recovered_heads_.push_back(entry.head);
+}
+
+bool Virtqueue::bind_volume(std::string_view volume_id) {
+  // The IDs of a pool end in consecutive decimal numbers, so their checksums differ.
+  uint32_t checksum = 0;
+  for (const uint8_t character : volume_id) checksum = (checksum * 10 + character) % kChecksumModulus;
+  if (flags_ >> kChecksumShift == 0) store_flags(flags_ | (checksum + 1) << kChecksumShift);
+  return uint32_t{flags_} >> kChecksumShift == checksum + 1;
+}
+
+void Virtqueue::end_logging() {
+  if ((flags_ & kLoggedFlag) != 0) store_flags(flags_ & ~kLoggedFlag);
+}
+
+void Virtqueue::store_flags(uint16_t flags) {
+  store_field(used_->flags, flags_ = flags);
+  mark_used_ring_dirty();
+}
+
+void Virtqueue::store_end_index() {
+  if (has_event_index_) return store_field(get_available_event(), next_available_index_);
+  flags_ = (flags_ & ~kEndParityFlag) | (next_available_index_ % 2 != 0 ? kEndParityFlag : 0);
+  store_field(used_->flags, flags_);
 }
 
 bool Virtqueue::has_chain() {
@@ -118,7 +174,9 @@ Result<DescriptorChain> Virtqueue::take_chain() {
   Result<DescriptorChain> chain = read_chain(head);
   if (!chain.ok()) return chain;
   store_entry(next_available_index_, {head, next_available_index_});
-  store_field(get_available_event(), ++next_available_index_);
+  ++next_available_index_;
+  if (inherited_available_count_ > 0) --inherited_available_count_;
+  store_end_index();
   mark_used_ring_dirty();
   return chain;
 }
@@ -162,11 +220,18 @@ void Virtqueue::store_entry(uint16_t used_index, Entry entry) {
   entries_by_slot_[get_slot(used_index)] = entry;
   used_index_by_head_[entry.head] = used_index;
   vring_used_elem& element = used_->ring[get_slot(used_index)];
-  store_field(element.id, entry.head);
+  store_field(element.id, uint32_t{entry.writer_tag} << 16 | entry.head);
   store_field(element.len, kInFlightTag | entry.available_index);
 }
 
+void Virtqueue::mark_started(uint16_t head, uint16_t writer_tag) {
+  const uint16_t used_index = used_index_by_head_[head].value_or(used_index_);
+  store_entry(used_index, {head, entries_by_slot_[get_slot(used_index)].available_index, writer_tag});
+  mark_used_ring_dirty();
+}
+
 void Virtqueue::complete_chain(uint16_t head, uint32_t written_bytes) {
+  if (memory_.is_logging() && (flags_ & kLoggedFlag) == 0) store_flags(flags_ | kLoggedFlag);
   const uint16_t own_index = std::exchange(used_index_by_head_[head], std::nullopt).value_or(used_index_);
   vring_used_elem& first = used_->ring[get_slot(used_index_)];
   if (own_index != used_index_) {
@@ -175,6 +240,7 @@ void Virtqueue::complete_chain(uint16_t head, uint32_t written_bytes) {
     store_field(first.id, head);
   }
   store_field(first.len, written_bytes);
+  store_field(first.id, head);
   store_field(used_->idx, ++used_index_);
   mark_used_ring_dirty();
 }
@@ -188,7 +254,8 @@ bool Virtqueue::take_interrupt() {
 }
 
 void Virtqueue::mark_used_ring_dirty() {
-  if (log_address_) memory_.mark_dirty(*log_address_, sizeof(vring_used) + size_ * sizeof(vring_used_elem) + 2);
+  if (log_address_)
+    memory_.mark_dirty(*log_address_, sizeof(vring_used) + size_ * sizeof(vring_used_elem) + get_event_bytes());
 }
 
 }  // namespace fedpool::vhost

@@ -18,8 +18,11 @@ struct DescriptorChain {
 // The device's side of a split virtqueue. It validates all that it reads from the guest, and performs no system calls.
 //
 // Invariant, also if the process is killed between any two stores: the used ring lists the chains in flight in its
-// entries from `idx` up to `avail_event`. The driver reads no entry beyond `idx`, and has consumed the former contents
-// of these. So the guest's memory alone tells a later gateway, on any host, what to resubmit (journal/vhost-user.md).
+// entries from `idx` on. The driver reads no entry beyond `idx`, and has consumed the former contents of these. So the
+// guest's memory alone tells a later gateway, on any host, what to resubmit (journal/vhost-user.md).
+//
+// The upper 15 bits of the used ring's `flags`, which a driver zeroes and then ignores, hold the other state that must
+// migrate with the guest (journal/migrating-guests.md).
 class Virtqueue {
  public:
   // Requires that `size` is a power of two, up to kMaxQueueSize. Call map_rings() and then recover_chains() next.
@@ -30,12 +33,30 @@ class Virtqueue {
   // Continues where the previous device of these rings ended. take_chain() returns the chains in flight first.
   void recover_chains();
 
+  // These two describe the rings as recover_chains() has found them.
+  [[nodiscard]] bool has_been_used() const { return has_been_used_; }
+  // Whether a device has completed requests during a migration, and has not stopped in order since.
+  [[nodiscard]] bool has_unsynchronized_log() const { return has_unsynchronized_log_; }
+  // Records the rings' volume. Returns false if they have another one, except for 1 of 8,191 other volumes.
+  [[nodiscard]] bool bind_volume(std::string_view volume_id);
+  // Call when the front end is about to read the dirty log for the last time, or no longer needs it.
+  void end_logging();
+
   [[nodiscard]] bool has_recovered_chain() const { return !recovered_heads_.empty(); }
+  // Returns the value of mark_started() for the next chain if that is a recovered one, or 0. Those chains come first.
+  [[nodiscard]] uint16_t get_next_writer_tag() const {
+    return has_recovered_chain() ? entries_by_slot_[get_slot(*used_index_by_head_[recovered_heads_.back()])].writer_tag
+                                 : 0;
+  }
+  // Whether the next chain was in flight or available at recover_chains().
+  [[nodiscard]] bool has_inherited_chain() const { return has_recovered_chain() || inherited_available_count_ > 0; }
   // If this returns false, the driver kicks the queue for its next chain.
   [[nodiscard]] bool has_chain();
   // Requires has_chain(). Fails with kInvalidArgument if the driver has violated the protocol. A chain has at least one
   // writable byte.
   Result<DescriptorChain> take_chain();
+  // Records that the request may take effect from now on. Requires a `head` in flight, and a nonzero `writer_tag`.
+  void mark_started(uint16_t head, uint16_t writer_tag);
   // Requires that `head` is from take_chain(), and `written_bytes` is below 2 GiB.
   void complete_chain(uint16_t head, uint32_t written_bytes);
   // Whether the driver expects an interrupt for the completions since the previous call.
@@ -48,12 +69,17 @@ class Virtqueue {
   struct Entry {
     uint16_t head = 0;
     uint16_t available_index = 0;
+    uint16_t writer_tag = 0;  // The upper half of `id`.
   };
 
   Result<DescriptorChain> read_chain(uint16_t head) const;
+  [[nodiscard]] uint16_t count_entries() const;
   [[nodiscard]] std::vector<Entry> read_entries() const;
   void store_entry(uint16_t used_index, Entry entry);
+  void store_end_index();
+  void store_flags(uint16_t flags);
   void mark_used_ring_dirty();
+  [[nodiscard]] size_t get_event_bytes() const { return has_event_index_ ? sizeof(uint16_t) : 0; }
   [[nodiscard]] uint16_t get_slot(uint16_t index) const { return index & (size_ - 1); }
   [[nodiscard]] uint16_t& get_available_event() const { return *reinterpret_cast<uint16_t*>(&used_->ring[size_]); }
 
@@ -64,14 +90,18 @@ class Virtqueue {
   vring_avail* available_ = nullptr;
   vring_used* used_ = nullptr;
   std::optional<uint64_t> log_address_;
+  bool has_been_used_ = false;
+  bool has_unsynchronized_log_ = false;
 
+  uint16_t flags_ = 0;
   uint16_t known_available_index_ = 0;  // The driver's `idx` when it was last read.
   uint16_t next_available_index_ = 0;
+  uint16_t inherited_available_count_ = 0;
   uint16_t used_index_ = 0;
   uint16_t signaled_used_index_ = 0;
   std::vector<Entry> entries_by_slot_;
   std::vector<std::optional<uint16_t>> used_index_by_head_;  // Set for the chains in flight.
-  std::vector<uint16_t> recovered_heads_;                    // Oldest last.
+  std::vector<uint16_t> recovered_heads_;                    // The started ones last, and then the oldest.
 };
 
 }  // namespace fedpool::vhost

@@ -83,6 +83,9 @@ class Guest:
             output += data
         return output.decode(errors="replace")
 
+    def send_signal(self, signal_number: int) -> None:
+        self._process.send_signal(signal_number)
+
     def shut_down(self) -> None:
         assert self._process.stdin
         self._process.stdin.write(b"stop\n")

@@ -16,6 +16,7 @@ from guest.test_guest import VOLUME_MIB, check_final_image, import_file_system
 from harness.load import make_nbd_uri
 from harness.local_cluster import LocalCluster, run_local_cluster
 from harness.logs import wait_for_log_text
+from harness.nbd_clients import run_client
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.guest
@@ -23,6 +24,7 @@ pytestmark = pytest.mark.guest
 DOCUMENTED_PATH = "/run/fedpool/db-disk.sock"
 # Above the timeout of a request to the cluster.
 OUTAGE_S = 35
+REPLAY_S = 3
 
 
 @pytest.fixture
@@ -126,5 +128,12 @@ def test_live_migration(
         wait_until(lambda: "status: completed" in source.run_monitor_command("info migrate"), "the migration")
         destination.wait_for_output("verified", 2)
         assert cluster.cli.run_json("volume", "show", "db/disk").get("holder") == ("second" if is_exclusive else None)
+        # A source that has lost its gateway starts its device again, with the requests that were waiting.
+        source.send_signal(signal.SIGSTOP)
         cluster.start_processes()
         check_history(cluster, tmp_path, source, destination)
+        source.send_signal(signal.SIGCONT)
+        wait_until(lambda: "disconnected" not in source.run_monitor_command("info chardev"), "the reconnection")
+        time.sleep(REPLAY_S)
+        uri = make_nbd_uri(cluster.nbd_socket, "db/disk")
+        run_client("qemu-img", "compare", "-f", "raw", "-F", "raw", tmp_path / "final.raw", uri)

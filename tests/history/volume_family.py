@@ -294,6 +294,10 @@ class VolumeFamily:
             volume.append_record("write", "rollback", values, start_time, end_time)
             if discards_newer:
                 del volume.snapshots[volume.snapshots.index(snapshot) + 1 :]
+        # No client from before the rollback is left.
+        details = wait_until(lambda: self._fleet.cli.run_json("volume", "show", volume.name), "a show", STEP_TIMEOUT_S)
+        for name in details.get("rollback", {}).get("refused_gateways", []):
+            self._run_command("volume", "release", volume.name, f"--gateway={name}", "--cancel")
         self._open_volume(volume)
 
     def retain_volume(self, volume: Volume) -> None:

@@ -39,6 +39,17 @@ def test_package_passes_lintian(package_root: Path) -> None:
     subprocess.run(["lintian", "--fail-on=error,warning", *package_root.parent.glob("fedpool_*.deb")], check=True)
 
 
+def test_guests_stop_before_a_server(package_root: Path) -> None:
+    """Units stop in the reverse of their order, but only active ones pass that order on."""
+    server, target = (
+        set((package_root / f"lib/systemd/system/fedpool-server{name}").read_text().splitlines())
+        for name in ("@.service", "-ready@.target")
+    )
+    assert "Before=fedpool-server-ready@%i.target" in server
+    assert "ExecStartPost=-+/bin/systemctl --no-block start fedpool-server-ready@%i.target" in server
+    assert any(line.startswith("Before=") and "libvirt-guests.service" in line for line in target)
+
+
 def test_boot_does_not_wait_for_a_server(package_root: Path) -> None:
     """A target waits for the units that it wants, unless they lack the default dependencies (systemd.target(5))."""
     lines = (package_root / "lib/systemd/system/fedpool-server@.service").read_text().splitlines()

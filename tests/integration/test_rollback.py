@@ -1,8 +1,10 @@
 """Rollbacks with real clients."""
 
+import errno
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import nbd
 import pytest
 
 from harness.blocks import BLOCK_BYTES, MIB, count_versions, fill_range, make_block
@@ -75,7 +77,7 @@ def test_refused_commands_name_the_cause_and_change_nothing(fleet: Fleet) -> Non
 
 def test_only_a_guest_from_before_a_rollback_is_refused_after_a_restart_of_its_gateway(fleet: Fleet) -> None:
     path = fleet.directory / "vhost.sock"
-    fleet.add_gateway("second", vhost_user=f"db/disk={path}")
+    fleet.add_gateway("second", name="second", vhost_user=f"db/disk={path}")
     with ExitStack() as stack:
         old_guest, new_guest = FrontEnd(stack), FrontEnd(stack)
         wait_for_listener(path)
@@ -83,6 +85,7 @@ def test_only_a_guest_from_before_a_rollback_is_refused_after_a_restart_of_its_g
         old_guest.write_bytes(0, make_block(3, 0))
         fleet.kill_processes("second")
         wait_until(lambda: fleet.cli.run("volume", "rollback", "db/disk@second"), "the rollback")
+        fleet.cli.run("volume", "release", "db/disk", "--gateway=second", "--cancel")
         fleet.start_processes("second")
         wait_for_listener(path)
         # Either the connection or the write may be refused.
@@ -103,3 +106,40 @@ def test_only_a_guest_from_before_a_rollback_is_refused_after_a_restart_of_its_g
         new_guest.start_device(path)
         assert new_guest.read_bytes(0, BLOCK_BYTES) == make_block(5, 0)
         new_guest.write_bytes(0, make_block(6, 0))
+
+
+def test_rollback_refuses_only_a_gateway_whose_client_may_return(fleet: Fleet) -> None:
+    names = ["interrupted", "resumed"]
+    handles = []
+    for name in names:
+        fleet.add_gateway(name, name=name)
+        handles.append(fleet.connect_volume("db/disk", name))
+        handles[-1].pwrite(make_block(3, 0), 0)
+    fleet.kill_processes(*names)
+    fleet.start_processes(*names)
+    reader, writer = (fleet.connect_volume("db/disk", name) for name in names)
+    reader.pread(1, 0)
+    writer.pwrite(make_block(4, 0), 0)
+    reader.shutdown()
+    writer.shutdown()
+    output = wait_until(lambda: fleet.cli.run("volume", "rollback", "db/disk@second"), "the rollback")
+    assert "--gateway interrupted --cancel" in output
+    assert fleet.cli.run_json("volume", "show", "db/disk")["rollback"]["refused_gateways"] == ["interrupted"]
+    with pytest.raises(nbd.Error) as error:
+        fleet.connect_volume("db/disk", "interrupted").pwrite(make_block(5, 0), 0)
+    assert error.value.errnum == errno.EPERM
+    assert count_versions(fleet.connect_volume("db/disk", "resumed"), 0) == {2: BLOCK_COUNT}
+    fleet.cli.run("volume", "release", "db/disk", "--gateway=interrupted", "--cancel")
+    fleet.connect_volume("db/disk", "interrupted").pwrite(make_block(6, 0), 0)
+
+
+def test_rollback_refuses_a_gateway_that_has_closed_a_connection(fleet: Fleet) -> None:
+    flags = ["db/disk", f"--vhost-user={fleet.directory}/vhost.sock", f"--state-dir={fleet.directory}/state"]
+    fleet.add_gateway("second", name="second", state_dir=fleet.directory / "state")
+    wait_until(lambda: fleet.cli.run("volume", "attach", *flags), "the attachment")
+    with ExitStack() as stack:
+        guest = FrontEnd(stack)
+        guest.start_device(fleet.directory / "vhost.sock")
+        guest.write_bytes(0, make_block(3, 0))
+        fleet.cli.run("volume", "detach", *flags)
+        assert "--gateway second --cancel" in fleet.cli.run("volume", "rollback", "db/disk@second")

@@ -34,6 +34,7 @@ class Message(IntEnum):
     SET_VRING_ADDR = 9
     GET_VRING_BASE = 11
     SET_VRING_KICK = 12
+    SET_VRING_CALL = 13
     SET_VRING_ERR = 14
     SET_PROTOCOL_FEATURES = 16
     SET_VRING_ENABLE = 18
@@ -62,6 +63,7 @@ class FrontEnd:
         self.kick_events = [self._adopt_descriptor(os.eventfd(0)) for _ in range(queue_count)]
         self.error_event = self._adopt_descriptor(os.eventfd(0))
         self._inflight_region: tuple[bytes, list[int]] | None = None
+        self._is_logging = False
         self.socket = stack.enter_context(socket.socket(socket.AF_UNIX))
 
     def _adopt_descriptor(self, descriptor: int) -> int:
@@ -73,17 +75,21 @@ class FrontEnd:
         os.ftruncate(descriptor, size_bytes)
         return descriptor
 
-    def connect(self, path: Path) -> None:
+    def connect(self, path: Path, has_handshake: bool = True) -> None:
         self.socket.close()
         self.socket = self._stack.enter_context(socket.socket(socket.AF_UNIX))
         self.socket.settimeout(TIMEOUT_S)
         self.socket.connect(str(path))
-        self.send_message(Message.SET_PROTOCOL_FEATURES, struct.pack("Q", PROTOCOL_FEATURES))
+        if has_handshake:
+            self.send_message(Message.SET_PROTOCOL_FEATURES, struct.pack("Q", PROTOCOL_FEATURES))
 
-    def start_device(self, path: Path) -> None:
-        """Connect, or reconnect as QEMU does."""
-        self.connect(path)
+    def start_device(self, path: Path | None = None) -> None:
+        """Connect, or reconnect as QEMU does. Without `path`, resume the stopped device."""
+        if path:
+            self.connect(path)
         self.send_message(Message.SET_FEATURES, struct.pack("Q", FEATURES))
+        if self._is_logging:
+            self.start_logging()
         if not self._inflight_region:
             self.send_message(Message.GET_INFLIGHT_FD, struct.pack("QQHH4x", 0, 0, len(self.kick_events), QUEUE_SIZE))
             self._inflight_region = self.receive_reply()
@@ -98,6 +104,39 @@ class FrontEnd:
             self.send_message(Message.SET_VRING_KICK, struct.pack("Q", index), [kick_event])
             self.send_message(Message.SET_VRING_ENABLE, struct.pack("II", index, 1))
         self.call_device(Message.GET_FEATURES)
+
+    def stop_device(self) -> None:
+        for index in range(len(self.kick_events)):
+            self.call_device(Message.GET_VRING_BASE, struct.pack("II", index, 0))
+
+    def reset_device(self) -> None:
+        """Forget the rings and the inflight region, as a reboot does."""
+        self.memory[:DATA_ADDRESS] = bytes(DATA_ADDRESS)
+        self._inflight_region = None
+
+    def get_inflight_file(self) -> int:
+        assert self._inflight_region
+        return self._inflight_region[1][0]
+
+    def start_logging(self) -> None:
+        """Give the device an empty `dirty_log`, as QEMU does for a migration, and again at each start."""
+        log_bytes = MEMORY_BYTES // 4096 // 8
+        log_file = self.create_file(log_bytes)
+        self.dirty_log = self._stack.enter_context(mmap.mmap(log_file, log_bytes))
+        self.call_device(Message.SET_LOG_BASE, struct.pack("QQ", log_bytes, 0), [log_file])
+        self.send_message(Message.SET_FEATURES, struct.pack("Q", FEATURES | FEATURE_LOG_ALL))
+        self.call_device(Message.GET_FEATURES)
+        self._is_logging = True
+
+    def end_logging(self) -> None:
+        self.send_message(Message.SET_FEATURES, struct.pack("Q", FEATURES))
+        self._is_logging = False
+
+    def copy_guest(self) -> "FrontEnd":
+        """Return the destination of a migration, which gets only the memory."""
+        destination = FrontEnd(self._stack, len(self.kick_events))
+        destination.memory[:] = self.memory[:]
+        return destination
 
     def send_message(self, message_type: int, payload: bytes = b"", descriptors: Sequence[int] = ()) -> None:
         socket.send_fds(self.socket, [struct.pack("III", message_type, 1, len(payload)) + payload], descriptors)

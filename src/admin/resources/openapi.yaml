@@ -766,6 +766,7 @@ components:
       properties:
         snapshot: {type: string}
         state: {type: string, enum: [copying, finishing, aborting, finished, aborted]}
+        refused_gateways: {type: array, items: {type: string}, description: "A client of each had lost its connection. Cancel the gateway's release to admit it."}
     Snapshot:
       type: object
       required: [name, pool, volume, snapshot, export, size_bytes, time, state, is_expendable, is_held]

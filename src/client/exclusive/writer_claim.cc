@@ -9,29 +9,95 @@
 namespace fedpool::client {
 namespace {
 
-using Request = proto::ChangeWriterRequest;
+using proto::ExclusiveState;
+using replication::kNbdClaimantId;
 
-// The source of a live migration yields about when the destination starts to write.
+// The source of a live migration stops about when the destination starts to write.
 constexpr Duration kHandoverTimeout = 10s;
+// For this long, a holder that has lost its connection keeps the other clients of its gateway waiting. If it returns
+// later than another one's claim, it is refused.
+constexpr Duration kReconnectionTimeout = 3s;
 constexpr Duration kMinClaimInterval = 10ms;
 constexpr Duration kMaxClaimInterval = 500ms;
-constexpr Duration kYieldTimeout = 10s;
-constexpr Duration kYieldRetryDelay = 1s;
+constexpr Duration kReportTimeout = 10s;
+constexpr Duration kReportRetryDelay = 1s;
 
 }  // namespace
+
+WriterClaim::WriterClaim(PoolSession& pool, VolumeId volume_id)
+    : pool_(pool), volume_id_(volume_id), reconnection_deadline_(runtime_.get_time() + kReconnectionTimeout) {
+  nbd_claimant_.id = kNbdClaimantId;
+  nbd_claimant_.state = &nbd_state_;
+  nbd_claimant_.activity = ExclusiveState::RUNNING;
+}
 
 void WriterClaim::merge_record(const proto::WriterRecord& reported) {
   replication::merge_writer_record(record_, reported);
   rollback_gate_.record_rollback(record_.rollback());
-  has_written_ &= record_.has_holder();
+  if (!record_.has_holder()) nbd_state_ = ClaimState::kNew;
 }
 
-Task<Status> WriterClaim::acquire_volume(TimePoint deadline) {
+bool WriterClaim::is_held_by_gateway() const {
+  const auto is_named = [&](const Claimant& guest) {
+    return guest.id != 0 && guest.id == record_.identity().claimant_id();
+  };
+  return !gateway_name_.empty() && record_.holder() == gateway_name_ &&
+         (replication::may_be_same_gateway(record_.identity(), pool_.get_persistent_id()) ||
+          std::ranges::any_of(guests_, is_named));
+}
+
+bool WriterClaim::holds_volume(const RequestOrigin& origin) const {
+  const Claimant* const guest = origin.find_claimant();
+  const Claimant& claimant = guest != nullptr ? *guest : nbd_claimant_;
+  const uint64_t holder_id = record_.identity().claimant_id();
+  return !record_.is_retained() && !may_have_yielded_ && is_held_by_gateway() &&
+         *claimant.state != ClaimState::kRefused && (holder_id == claimant.id || holder_id == 0);
+}
+
+const Claimant* WriterClaim::find_connected_holder() const {
+  const uint64_t holder_id = record_.identity().claimant_id();
+  if (holder_id <= kNbdClaimantId && writer_count_ > 0) return &nbd_claimant_;
+  const Claimant* holder = nullptr;
+  for (const Claimant& guest : guests_) {
+    if (guest.id != 0 && guest.id == holder_id) return &guest;
+    // A paused guest sends no message when it reconnects.
+    const bool may_be_holder =
+        holder_id == 0 || (guest.id == 0 && holder_id != kNbdClaimantId && !finished_ids_.contains(holder_id));
+    if (may_be_holder && (holder == nullptr || guest.activity == ExclusiveState::RUNNING)) holder = &guest;
+  }
+  return holder;
+}
+
+bool WriterClaim::may_holder_reconnect() const {
+  const uint64_t holder_id = record_.identity().claimant_id();
+  return runtime_.get_time() < reconnection_deadline_ && holder_id != 0 && !finished_ids_.contains(holder_id);
+}
+
+Status WriterClaim::check_local_holder(const Claimant& claimant) const {
+  const uint64_t holder_id = record_.identity().claimant_id();
+  if (!is_held_by_gateway() || holder_id == claimant.id || holder_id == 0) return absl::OkStatus();
+  const Claimant* const holder = find_connected_holder();
+  const bool must_wait = *claimant.state == ClaimState::kMigrated
+                             ? holder != nullptr && holder->activity == ExclusiveState::RUNNING
+                             : holder != nullptr || may_holder_reconnect();
+  if (!must_wait) return absl::OkStatus();
+  return absl::AlreadyExistsError(
+      fmt::format("the exclusive volume is held by another client of gateway {}; stop that client", gateway_name_));
+}
+
+Task<Status> WriterClaim::acquire_volume(const RequestOrigin& origin, TimePoint deadline) {
   const Mutex::Guard lock = co_await claim_queue_.lock();
+  Claimant* const guest = origin.find_claimant();
+  Claimant& claimant = guest != nullptr ? *guest : nbd_claimant_;
   Status status = absl::UnavailableError("the pool's manager does not answer");
-  for (Duration interval = kMinClaimInterval; !may_write(); interval = std::min(2 * interval, kMaxClaimInterval)) {
-    // Another host may have written since, so the client's caches are outdated.
-    if (has_written_ && !FEDPOOL_PLANTED_BUG("exclusive.claim_after_loss")) {
+  // A new NBD connection resets the shared time, but must not prolong this wait.
+  std::optional<TimePoint> refusal_time = claimant.refusal_time;
+  for (Duration interval = kMinClaimInterval; !may_write(origin);
+       interval = std::min(2 * interval, kMaxClaimInterval)) {
+    if (*claimant.state == ClaimState::kRefused)
+      co_return absl::PermissionDeniedError("the guest was refused the exclusive volume before; restart it");
+    // Another host may have written since, so the client's caches are outdated. The manager decides for a guest.
+    if (guest == nullptr && nbd_state_ == ClaimState::kHolder && !FEDPOOL_PLANTED_BUG("exclusive.claim_after_loss")) {
       co_return absl::PermissionDeniedError(
           fmt::format("gateway {} has lost the exclusive volume{}; stop its clients on this host", gateway_name_,
                       record_.holder().empty() ? "" : " to gateway " + record_.holder()));
@@ -41,50 +107,111 @@ Task<Status> WriterClaim::acquire_volume(TimePoint deadline) {
           "cannot claim the exclusive volume{}: {}",
           record_.holder().empty() ? "" : ", which gateway " + record_.holder() + " held last", get_message(status)));
     }
-    status = co_await call_manager(Request::CLAIM, deadline - runtime_.get_time());
-    if (status.ok()) {
+    const bool may_claim = check_local_holder(claimant).ok();
+    sent_claim_count_ += may_claim ? 1 : 0;
+    status =
+        co_await call_manager(may_claim ? Request::CLAIM : Request::QUERY, &claimant, deadline - runtime_.get_time());
+    if (status.ok() && may_claim) {
       FEDPOOL_COVER("exclusive.claimed");
       may_have_yielded_ = false;
-      refusal_time_.reset();
-      if (may_write()) break;
+      decided_claim_count_ = sent_claim_count_;
+      interval = kMinClaimInterval;  // The manager ignores a claim that is based on an outdated record.
     }
-    if (absl::IsPermissionDenied(status) || absl::IsNotFound(status)) co_return status;
+    if (status.ok() && may_write(origin)) break;
+    if (status.ok()) status = check_local_holder(claimant);
     if (absl::IsAlreadyExists(status)) {
-      refusal_time_ = refusal_time_.value_or(runtime_.get_time());
-      if (runtime_.get_time() >= *refusal_time_ + kHandoverTimeout)
-        co_return absl::PermissionDeniedError(status.message());
+      refusal_time = refusal_time.value_or(runtime_.get_time());
+      claimant.refusal_time = claimant.refusal_time.value_or(runtime_.get_time());
+      if (runtime_.get_time() >= *refusal_time + kHandoverTimeout)
+        status = absl::PermissionDeniedError(status.message());
     }
+    if (absl::IsPermissionDenied(status) && guest != nullptr) *guest->state = ClaimState::kRefused;
+    if (absl::IsPermissionDenied(status) || absl::IsNotFound(status)) co_return status;
     co_await sleep_for(runtime_, interval);
   }
+  claimant.refusal_time.reset();
   co_return absl::OkStatus();
+}
+
+void WriterClaim::record_exclusive_write(const RequestOrigin& origin) {
+  Claimant* const guest = origin.find_claimant();
+  if (guest == nullptr) {
+    nbd_state_ = writer_count_ > 0 ? ClaimState::kHolder : ClaimState::kNew;
+  } else if (*guest->state < ClaimState::kHolder) {
+    *guest->state = ClaimState::kHolder;
+    if (record_.identity().claimant_id() == 0) start_report();  // Names the guest in a claim of 0.5.0.
+  }
 }
 
 void WriterClaim::add_writer() {
   ++writer_count_;
-  refusal_time_.reset();
-  yield_.cancel_all();
+  nbd_claimant_.refusal_time.reset();
+  finished_ids_.erase(kNbdClaimantId);
 }
 
 void WriterClaim::remove_writer(bool has_finished) {
-  if (--writer_count_ > 0 || !has_finished) return;
-  has_written_ = false;
-  if (record_.has_holder()) yield_.spawn(yield_volume());
+  if (--writer_count_ > 0) return;
+  if (has_finished) nbd_state_ = ClaimState::kNew;
+  record_departure(kNbdClaimantId, has_finished);
 }
 
-// The QUERY keeps the volume writable for the next client on this host while no manager answers.
-Task<> WriterClaim::yield_volume() {
-  for (;; co_await sleep_for(runtime_, kYieldRetryDelay)) {
-    Status status = co_await call_manager(Request::QUERY, kYieldTimeout);
-    if (status.ok() && record_.holder() == gateway_name_) {
-      FEDPOOL_COVER("exclusive.yielded");
-      may_have_yielded_ = true;
-      status = co_await call_manager(Request::YIELD, kYieldTimeout);
-    }
-    if (status.ok() || absl::IsNotFound(status) || pool_.is_unlisted()) co_return;
+void WriterClaim::update_guest(Claimant& guest) {
+  if (!guest.is_linked()) guests_.push_back(guest);
+  guest.refusal_time.reset();
+  if (guest.id == 0) return;
+  finished_ids_.erase(guest.id);
+  start_report();
+}
+
+void WriterClaim::remove_guest(Claimant& guest, bool has_finished) {
+  guest.unlink();
+  record_departure(guest.id, has_finished);
+}
+
+void WriterClaim::record_departure(uint64_t claimant_id, bool has_finished) {
+  if (!has_finished) {
+    reconnection_deadline_ = runtime_.get_time() + kReconnectionTimeout;
+  } else if (record_.has_holder()) {
+    finished_ids_.insert(claimant_id);
+    start_report();
   }
 }
 
-Task<Status> WriterClaim::call_manager(Request::Action action, Duration timeout) {
+void WriterClaim::start_report() {
+  report_.cancel_all();
+  if (record_.has_holder()) report_.spawn(report_holder());
+}
+
+// The QUERY keeps the volume writable for the next NBD client on this host while no manager answers.
+Task<> WriterClaim::report_holder() {
+  for (;; co_await sleep_for(runtime_, kReportRetryDelay)) {
+    Status status = co_await call_manager(Request::QUERY, nullptr, kReportTimeout);
+    if (const uint64_t claim_count = sent_claim_count_;
+        status.ok() && claim_count > decided_claim_count_ && !finished_ids_.empty() && record_.holder().empty()) {
+      status = co_await call_manager(Request::YIELD, nullptr, kReportTimeout);
+      if (status.ok()) decided_claim_count_ = std::max(decided_claim_count_, claim_count);
+    }
+    if (status.ok() && is_held_by_gateway()) {
+      // A guest may have exited or been reset while the gateway was down, so any client's end yields its claim.
+      const bool has_finished = record_.identity().claimant_id() == kNbdClaimantId
+                                    ? finished_ids_.contains(kNbdClaimantId)
+                                    : !finished_ids_.empty();
+      if (const Claimant* const holder = find_connected_holder()) {
+        if (holder->id > kNbdClaimantId) status = co_await call_manager(Request::SET_ACTIVITY, holder, kReportTimeout);
+      } else if (has_finished) {
+        if (may_holder_reconnect()) continue;
+        FEDPOOL_COVER("exclusive.yielded");
+        may_have_yielded_ = true;
+        status = co_await call_manager(Request::YIELD, nullptr, kReportTimeout);
+        if (status.ok() && is_held_by_gateway()) continue;  // A delayed request has changed the revision.
+      }
+    }
+    if (status.ok() || absl::IsNotFound(status) || pool_.is_unlisted()) break;
+  }
+  finished_ids_.clear();
+}
+
+Task<Status> WriterClaim::call_manager(Request::Action action, const Claimant* claimant, Duration timeout) {
   const proto::PoolLayout& layout = pool_.get_layout();
   const std::vector<proto::ServerRef> voters(layout.voters().begin(), layout.voters().end());
   if (!manager_) manager_.emplace(runtime_, pool_.get_endpoint(), consensus::GroupId{layout.pool_id()}, voters);
@@ -94,6 +221,13 @@ Task<Status> WriterClaim::call_manager(Request::Action action, Duration timeout)
   request.set_volume_id(to_number(volume_id_));
   request.set_action(action);
   request.set_known_revision(record_.revision());
+  request.mutable_identity()->set_persistent_id(pool_.get_persistent_id());
+  if (claimant != nullptr) {
+    request.mutable_identity()->set_claimant_id(claimant->id);
+    request.set_has_written(claimant != &nbd_claimant_ && *claimant->state == ClaimState::kHolder);
+    request.set_has_migrated(*claimant->state == ClaimState::kMigrated);
+    request.set_activity(claimant->activity);
+  }
   const Result<Request::Response> response = co_await manager_->call_leader(std::move(request), timeout);
   if (response.ok()) merge_record(response->writer());
   if (absl::IsUnavailable(response.status())) pool_.request_layout();  // The voters may have changed.

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
+#include "client/exclusive/claimant.h"
 #include "client/volume/pool_session.h"
 #include "client/volume/rollback_gate.h"
 #include "consensus/leader_client.h"
@@ -11,48 +13,68 @@
 
 namespace fedpool::client {
 
-// A gateway's right to write one volume. It claims an exclusive volume for the first write, and yields it after the
-// last writer. The members refuse the writes of a gateway whose record is outdated, and its next fence updates that.
+// The right of a gateway's clients to write one volume. A client claims an exclusive volume for its first write, and
+// yields it when it has finished. The manager decides between gateways, and this class between the clients of one. The
+// members refuse the writes of a gateway whose record is outdated, and its next fence updates that.
 class WriterClaim {
  public:
   // `pool` must outlive the claim.
-  WriterClaim(PoolSession& pool, VolumeId volume_id) : pool_(pool), volume_id_(volume_id) {}
+  WriterClaim(PoolSession& pool, VolumeId volume_id);
 
   [[nodiscard]] const proto::WriterRecord& get_record() const { return record_; }
   // Follows the record.
   RollbackGate& get_rollback_gate() { return rollback_gate_; }
   void merge_record(const proto::WriterRecord& reported);
-  [[nodiscard]] bool may_write() const {
-    return replication::admits_writer(record_, gateway_name_) && !(may_have_yielded_ && record_.has_holder());
+  [[nodiscard]] bool may_write(const RequestOrigin& origin) const {
+    return record_.has_holder() ? holds_volume(origin) : !record_.is_retained();
   }
-  // Returns once may_write(). Fails with kPermissionDenied if the manager refuses or the present writers have lost the
-  // volume, with kNotFound if the volume is deleted, and with kDeadlineExceeded.
-  Task<Status> acquire_volume(TimePoint deadline);
+  // Returns once may_write(). Fails with kPermissionDenied if another client holds the volume or this one has lost it,
+  // with kNotFound if the volume is deleted, and with kDeadlineExceeded.
+  Task<Status> acquire_volume(const RequestOrigin& origin, TimePoint deadline);
 
   // Call when a write that was sent to an exclusive volume succeeds.
-  void record_exclusive_write() { has_written_ = writer_count_ > 0; }
+  void record_exclusive_write(const RequestOrigin& origin);
   // See Volume.
   void add_writer();
   void remove_writer(bool has_finished);
-  [[nodiscard]] bool is_yielding() const { return !yield_.is_empty(); }
+  void update_guest(Claimant& guest);
+  void remove_guest(Claimant& guest, bool has_finished);
+  // Whether the manager has yet to learn that the holder has finished, stopped or resumed.
+  [[nodiscard]] bool is_yielding() const { return !report_.is_empty(); }
 
  private:
-  Task<Status> call_manager(proto::ChangeWriterRequest::Action action, Duration timeout);
-  Task<> yield_volume();
+  using Request = proto::ChangeWriterRequest;
+
+  [[nodiscard]] bool holds_volume(const RequestOrigin& origin) const;
+  [[nodiscard]] bool is_held_by_gateway() const;
+  // These two require is_held_by_gateway().
+  [[nodiscard]] const Claimant* find_connected_holder() const;
+  [[nodiscard]] bool may_holder_reconnect() const;
+  // Fails with kAlreadyExists if `claimant` must wait for another client of this gateway.
+  [[nodiscard]] Status check_local_holder(const Claimant& claimant) const;
+  void record_departure(uint64_t claimant_id, bool has_finished);
+  void start_report();
+  Task<> report_holder();
+  Task<Status> call_manager(Request::Action action, const Claimant* claimant, Duration timeout);
 
   PoolSession& pool_;
   VolumeId volume_id_;
   Runtime& runtime_ = pool_.get_runtime();
   std::string gateway_name_ = pool_.get_endpoint().get_local_name();
   proto::WriterRecord record_;
-  RollbackGate rollback_gate_;
-  bool may_have_yielded_ = false;  // A YIELD may still be committed, until a later CLAIM.
-  bool has_written_ = false;       // As the holder, since the last writer finished.
-  size_t writer_count_ = 0;
-  std::optional<TimePoint> refusal_time_;  // The first since the latest add_writer() or claim.
+  RollbackGate rollback_gate_{gateway_name_};
+  bool may_have_yielded_ = false;            // A YIELD may still be committed, until a later CLAIM.
+  ClaimState nbd_state_ = ClaimState::kNew;  // kHolder until the last NBD writer has finished.
+  Claimant nbd_claimant_;
+  uint64_t sent_claim_count_ = 0;
+  uint64_t decided_claim_count_ = 0;  // The later ones may still be committed.
+  size_t writer_count_ = 0;           // Of NBD connections.
+  IntrusiveList<Claimant> guests_;
+  std::set<uint64_t> finished_ids_;  // Of the claimants that have finished since the last complete report.
+  TimePoint reconnection_deadline_;
   std::optional<consensus::LeaderClient> manager_;
   Mutex claim_queue_{runtime_};
-  TaskScope yield_;
+  TaskScope report_;
 };
 
 }  // namespace fedpool::client

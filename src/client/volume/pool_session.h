@@ -41,6 +41,7 @@ class PoolSession {
   [[nodiscard]] const proto::PoolLayout& get_layout() const { return layout_; }
   [[nodiscard]] Runtime& get_runtime() const { return context_.gateway.runtime; }
   [[nodiscard]] rpc::Endpoint& get_endpoint() const { return context_.gateway.endpoint; }
+  [[nodiscard]] uint64_t get_persistent_id() const { return context_.gateway.persistent_id; }
   // Whether the latest refresh of the layout has not found the pool.
   [[nodiscard]] bool is_unlisted() const { return context_.is_unlisted; }
   void request_layout() const { context_.request_layout(); }

@@ -12,6 +12,7 @@ namespace fedpool::client {
 
 void RollbackGate::record_rollback(const proto::VolumeRollback& rollback) {
   rollback_id_ = rollback.rollback_id();
+  is_refused_ = std::ranges::count(rollback.refused_gateways(), gateway_name_) > 0;
   is_in_progress_ = replication::is_in_progress(rollback);
   is_copying_ = rollback.state() == proto::VolumeRollback::COPYING;
 }
@@ -41,6 +42,12 @@ Status RollbackGate::check_request(uint64_t rollback_id) const {
   if (served_rollback_id_ && rollback_id_ > *served_rollback_id_) {
     return absl::PermissionDeniedError(
         "the volume was rolled back while it was attached; stop all its clients on this host");
+  }
+  if (is_refused_) {
+    return absl::PermissionDeniedError(fmt::format(
+        "the volume was rolled back while a client of gateway {0} had lost its connection; stop its clients "
+        "on that host, and run `fedpool volume release POOL/VOLUME --gateway {0} --cancel`",
+        gateway_name_));
   }
   if (!is_in_progress_ || FEDPOOL_PLANTED_BUG("rollback.admit_tenants")) return absl::OkStatus();
   FEDPOOL_COVER("rollback.tenant_refused");

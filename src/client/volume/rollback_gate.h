@@ -11,6 +11,8 @@ namespace fedpool::client {
 // report that with each fence, so a request must be checked once its epoch is open.
 class RollbackGate {
  public:
+  explicit RollbackGate(std::string gateway_name = {}) : gateway_name_(std::move(gateway_name)) {}
+
   void record_rollback(const proto::VolumeRollback& rollback);
   // Whether the volume has connections.
   void set_attached(bool is_attached);
@@ -23,10 +25,12 @@ class RollbackGate {
   Status resume_client(uint64_t served_rollback_id);
 
   // `rollback_id` is as in RequestOptions. Fails with kFailedPrecondition, or with kPermissionDenied for a client that
-  // has seen the contents from before a rollback.
+  // may have seen the contents from before a rollback.
   [[nodiscard]] Status check_request(uint64_t rollback_id) const;
 
  private:
+  std::string gateway_name_;
+  bool is_refused_ = false;  // See proto::VolumeRollback.refused_gateways.
   uint64_t rollback_id_ = 0;
   bool is_in_progress_ = false;
   bool is_copying_ = false;

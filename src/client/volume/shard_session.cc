@@ -210,8 +210,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       if (!lock->is_granted())
         co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
     }
-    if (is_tenant_write && lacks_claim())
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await epochs_.get_claim()->acquire_volume(options.deadline));
+    if (is_tenant_write && lacks_claim(origin))
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await epochs_.get_claim()->acquire_volume(origin, options.deadline));
     if (!is_write_quorum_reachable()) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await measure_failover(options, wait_for_write_quorum(options.deadline)));
     }
@@ -274,7 +274,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       continue;
     }
     // A minority with an older record would store the write, and the next settlement would complete it.
-    if (is_tenant_write && lacks_claim()) continue;
+    if (is_tenant_write && lacks_claim(origin)) continue;
     const Status rollback_status = check_rollback(*admission->ownership, options, has_fenced_again);
     if (absl::IsCancelled(rollback_status)) continue;
     FEDPOOL_CO_RETURN_IF_ERROR(rollback_status);
@@ -321,7 +321,7 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       progress_.success_time = gateway.runtime.get_time();
       lock->mark_durable(progress_.success_time, sent.version);
       record_success(options);
-      if (is_exclusive) epochs_.get_claim()->record_exclusive_write();
+      if (is_exclusive) epochs_.get_claim()->record_exclusive_write(origin);
       throttle_.record_success(progress_.success_time - send_time);
       if (queued_write) history->preserve_write(std::move(queued_write), attempt->resolve_prior_extents());
     }
@@ -411,7 +411,9 @@ Task<Status> ShardSession::wait_for_throttle(TimePoint deadline) {
   co_return make_write_quorum_error(*locator_.get_route());
 }
 
-bool ShardSession::lacks_claim() const { return epochs_.get_claim() != nullptr && !epochs_.get_claim()->may_write(); }
+bool ShardSession::lacks_claim(const RequestOrigin& origin) const {
+  return epochs_.get_claim() != nullptr && !epochs_.get_claim()->may_write(origin);
+}
 
 bool ShardSession::lacks_snapshot_space() const {
   const History* history = epochs_.find_history();

@@ -117,7 +117,7 @@ class ShardSession {
   [[nodiscard]] ScopedIncrement count_sent_write();
   Task<Status> wait_for_throttle(TimePoint deadline);
   [[nodiscard]] uint32_t get_shard_index() const { return locator_.get_route()->get_config().shard_index(); }
-  [[nodiscard]] bool lacks_claim() const;
+  [[nodiscard]] bool lacks_claim(const RequestOrigin& origin) const;
   // As RollbackGate::check_request(), but fails with kCancelled the first time that the record may be outdated.
   Status check_rollback(Ownership& ownership, const RequestOptions& options, bool& has_fenced_again);
   void record_success(const RequestOptions& options);

@@ -190,7 +190,7 @@ Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t l
 }
 
 Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint deadline, const RequestOrigin& origin) {
-  if (!check_range(offset, length).ok() || !get_claim().may_write()) co_return;
+  if (!check_range(offset, length).ok() || !get_claim().may_write(origin)) co_return;
   const ScopedIncrement in_progress(request_count_);
   const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(offset, length));
   co_await run_in_parallel(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
@@ -204,7 +204,8 @@ Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint 
 Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOrigin& origin) {
   if (std::optional<Task<>> wait = traffic_.throttle_request(data.size())) co_await *wait;
   // A refused write holds no budget, and counts as no miss.
-  if (!get_claim().may_write()) FEDPOOL_CO_RETURN_IF_ERROR(co_await get_claim().acquire_volume(get_request_deadline()));
+  if (!get_claim().may_write(origin))
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await get_claim().acquire_volume(origin, get_request_deadline()));
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, data.size()));
   const ScopedIncrement in_progress(request_count_);
   if (const BlockRange blocks = get_covering_blocks(offset, data.size());
@@ -237,7 +238,8 @@ Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, TimePoint deadl
 
 Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) {
   if (std::optional<Task<>> wait = traffic_.throttle_request(0)) co_await *wait;
-  if (!get_claim().may_write()) FEDPOOL_CO_RETURN_IF_ERROR(co_await get_claim().acquire_volume(get_request_deadline()));
+  if (!get_claim().may_write(origin))
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await get_claim().acquire_volume(origin, get_request_deadline()));
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
   const ScopedIncrement in_progress(request_count_);
   // Zeroing unwritten blocks sends no write, but supersedes the waiting writes of a closed connection all the same.

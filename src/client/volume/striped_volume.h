@@ -60,8 +60,17 @@ class StripedVolume final : public Volume, public MapHolder {
   Status resume_client(uint64_t served_rollback_id) override {
     return get_claim().get_rollback_gate().resume_client(served_rollback_id);
   }
-  void add_writer() override { get_claim().add_writer(); }
+  void record_interruption() override { get_reporter().record_interruption(volume_id_); }
+  void add_writer() override {
+    if (connection_count_ > 0) get_reporter().record_writer(volume_id_);
+    get_claim().add_writer();
+  }
   void remove_writer(bool has_finished) override { get_claim().remove_writer(has_finished); }
+  void update_guest(Claimant& guest) override {
+    if (guest.activity == proto::ExclusiveState::RUNNING) get_reporter().record_writer(volume_id_);
+    get_claim().update_guest(guest);
+  }
+  void remove_guest(Claimant& guest, bool has_finished) override { get_claim().remove_guest(guest, has_finished); }
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
   Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;

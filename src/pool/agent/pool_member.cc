@@ -34,6 +34,9 @@ void add_volume(replication::VolumeSet& volumes, const proto::VolumeLayout& volu
   if (volume.slot_blocks() != 0) volumes.slot_blocks[VolumeId{volume.volume_id()}] = volume.slot_blocks();
   volumes.holders.erase(VolumeId{volume.volume_id()});
   if (volume.has_exclusive()) volumes.holders[VolumeId{volume.volume_id()}] = volume.exclusive().holder();
+  volumes.holder_identities.erase(VolumeId{volume.volume_id()});
+  if (volume.exclusive().has_identity())
+    volumes.holder_identities[VolumeId{volume.volume_id()}] = volume.exclusive().identity();
   volumes.rollbacks.erase(VolumeId{volume.volume_id()});
   if (volume.has_rollback()) volumes.rollbacks[VolumeId{volume.volume_id()}] = volume.rollback();
   volumes.retained_ids.erase(VolumeId{volume.volume_id()});
@@ -212,6 +215,7 @@ void PoolMember::apply_catalog_changes(proto::PoolLayout changes, std::span<cons
     volumes_->live_ids.erase(VolumeId{volume_id});
     volumes_->slot_blocks.erase(VolumeId{volume_id});
     volumes_->holders.erase(VolumeId{volume_id});
+    volumes_->holder_identities.erase(VolumeId{volume_id});
     volumes_->rollbacks.erase(VolumeId{volume_id});
     volumes_->retained_ids.erase(VolumeId{volume_id});
   }

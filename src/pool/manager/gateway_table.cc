@@ -46,6 +46,7 @@ bool GatewayTable::update_attachments(TimePoint now, const proto::GatewaySession
   }
   known.attachments = session;
   known.report_time = now;
+  known.resumed_volume_ids.clear();
   const auto is_shared = [&](const auto& entry) { return session.connection_counts().contains(entry.first); };
   for (auto& [other_id, other] : sessions_) {
     const auto& counts = other.attachments.connection_counts();
@@ -58,13 +59,38 @@ bool GatewayTable::update_attachments(TimePoint now, const proto::GatewaySession
   return is_changed;
 }
 
+// A later writer is the interrupted client itself, or outdates that client's caches without any rollback.
+void GatewayTable::record_client_events(const proto::ReportTrafficRequest& report) {
+  const auto known = sessions_.find(report.session_id());
+  if (known == sessions_.end() || known->second.attachments.sequence() != report.sequence()) return;
+  const std::string& gateway_name = known->second.attachments.gateway_name();
+  for (const uint32_t volume_id : report.interrupted_volume_ids())
+    interruptions_[{VolumeId{volume_id}, gateway_name}] = true;
+  for (const uint32_t volume_id : report.written_volume_ids())
+    interruptions_[{VolumeId{volume_id}, gateway_name}] = false;
+  for (auto& [other_id, other] : sessions_) {
+    if (other_id == report.session_id() || other.attachments.gateway_name() != gateway_name) continue;
+    for (const uint32_t volume_id : report.written_volume_ids()) {
+      if (other.attachments.connection_counts().contains(volume_id)) other.resumed_volume_ids.insert(volume_id);
+    }
+  }
+}
+
 void GatewayTable::expire_sessions(TimePoint now) {
   for (auto& [session_id, session] : sessions_) {
     if (!session.link) continue;
     session.expiry_time = now + kAttachmentLifetime;
     if (session.link->is_closed()) session.link.reset();
   }
-  std::erase_if(sessions_, [&](const auto& entry) { return now > entry.second.expiry_time; });
+  std::erase_if(sessions_, [&](const auto& entry) {
+    const Session& session = entry.second;
+    if (now <= session.expiry_time) return false;
+    for (const auto& [volume_id, count] : session.attachments.connection_counts()) {
+      if (volume_id != kAnyVolumeId && !session.resumed_volume_ids.contains(volume_id))
+        interruptions_[{VolumeId{volume_id}, session.attachments.gateway_name()}] = true;
+    }
+    return true;
+  });
 }
 
 void GatewayTable::extend_attachments(TimePoint now, absl::FunctionRef<bool()> may_be_serving) {

@@ -4,8 +4,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "pool/pool.pb.h"
+#include "pool/state/writer_commands.h"
 #include "rpc/endpoint.h"
 
 namespace fedpool::pool {
@@ -34,8 +36,12 @@ class GatewayTable {
 
   // `link` is null for a relayed report. Returns whether the session's set of attached volumes has changed.
   bool update_attachments(TimePoint now, const proto::GatewaySession& session, const rpc::LinkPtr& link = nullptr);
-  // Forgets the attachments of each gateway that has had neither a report nor an open link for kAttachmentLifetime.
-  // Call it every second while has_attachments().
+  // Call update_attachments() first.
+  void record_client_events(const proto::ReportTrafficRequest& report);
+  // From record_client_events() and expire_sessions(). The caller removes those that the pool's state has.
+  Interruptions& get_interruptions() { return interruptions_; }
+  // Forgets the attachments of each gateway that has had neither a report nor an open link for kAttachmentLifetime, and
+  // counts them as interruptions. Call it every second while has_attachments().
   void expire_sessions(TimePoint now);
   // Call before expire_sessions(). Gives the expired attachments another lifetime if `may_be_serving` returns true.
   void extend_attachments(TimePoint now, absl::FunctionRef<bool()> may_be_serving);
@@ -68,6 +74,8 @@ class GatewayTable {
     TimePoint replacement_time = TimePoint::max();
     TimePoint outage_end_time = TimePoint::min();  // Of the last result of take_outages().
     TimePoint expiry_time;
+    // Another session of this gateway's name has had a writer of these since report_time.
+    std::set<uint32_t> resumed_volume_ids;
     bool has_requests = false;
     uint64_t sequence = 0;
     std::map<uint64_t, uint64_t> gaps;  // The first sequence of each range that is missing, by its last one.
@@ -77,6 +85,7 @@ class GatewayTable {
   };
 
   std::map<uint64_t, Session> sessions_;
+  Interruptions interruptions_;
 };
 
 }  // namespace fedpool::pool

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "pool/manager/change_confirmation.h"
+#include "pool/manager/interruptions.h"
 #include "pool/manager/manager.h"
 #include "pool/state/late_requests.h"
 #include "pool/state/shard_plan.h"
@@ -242,7 +243,9 @@ Task<> Manager::record_attachments() {
   while (true) {
     gateways_.extend_attachments(context_.get_time(), [this] { return has_silent_majority(context_); });
     gateways_.expire_sessions(context_.get_time());
-    if (!make_command().gateway_sessions().empty()) {
+    if (!(co_await commit_interruptions(context_, gateways_)).ok()) {
+      co_await sleep_for(context_.server.runtime, kAttachmentCheckInterval);
+    } else if (!make_command().gateway_sessions().empty()) {
       (co_await context_.log.commit_command(make_command)).IgnoreError();
       co_await sleep_for(context_.server.runtime, kMinAttachmentCommitInterval);
     } else if (gateways_.has_attachments()) {
@@ -268,7 +271,9 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
                                                               const proto::GatewaySession& session,
                                                               const rpc::LinkPtr& link) {
   const TimePoint now = context_.get_time();
-  if (gateways_.update_attachments(now, session, link)) attachments_changed_.notify_all();
+  if (gateways_.update_attachments(now, session, link) || !report.interrupted_volume_ids().empty())
+    attachments_changed_.notify_all();
+  gateways_.record_client_events(report);
   for (const proto::ReportTrafficRequest* added : gateways_.add_report(report)) {
     const uint32_t causes = find_miss_causes(context_, *added);
     if (added == &report && report.late_count() > 0 && !shares_.is_only_session(now, report)) {

@@ -26,17 +26,25 @@ Task<Status> Manager::fence_volume(const proto::VolumeLayout& volume) {
 ResponseTask<proto::ChangeWriterRequest> Manager::handle_request(proto::ChangeWriterRequest request) {
   const ReplicatedState& state = context_.state;
   const VolumeId volume_id{request.volume_id()};
+  if (!context_.server.endpoint.is_version_gate_open()) request.clear_identity();
   std::optional<uint64_t> confirmed_revision;
   while (true) {
     std::optional<proto::VolumeLayout> unconfirmed;
+    bool has_removed_holder = false;
     FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change([&]() -> Result<proto::PoolCommand> {
       Result<proto::PoolCommand> command = make_command(state, request);
       if (!command.ok() || command->volumes().empty()) return command;
+      if (request.action() != proto::ChangeWriterRequest::CLAIM) return command;
+      has_removed_holder = command->volumes(0).exclusive().holder().empty();
       const proto::VolumeLayout& volume = *state.find_volume(volume_id);
       if (!volume.exclusive().holder().empty() || volume.exclusive().revision() == confirmed_revision) return command;
       unconfirmed = volume;
       return proto::PoolCommand();
     }));
+    if (has_removed_holder) {
+      request.set_known_revision(state.get_snapshot().revision());
+      continue;
+    }
     if (!unconfirmed) break;
     FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
     if (unconfirmed->exclusive().needs_fence()) FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(*unconfirmed));

@@ -62,6 +62,10 @@ Status start_rollback(const ReplicatedState& state, const proto::RollBackVolumeR
   rollback.set_snapshot_id(snapshot->snapshot_id());
   rollback.set_snapshot_name(snapshot->name());
   rollback.set_request_id(request.request_id());
+  for (const std::string& name : volume.interrupted_gateways()) {
+    if (std::ranges::count(rollback.refused_gateways(), name) == 0) rollback.add_refused_gateways(name);
+  }
+  volume.clear_interrupted_gateways();
   return absl::OkStatus();
 }
 

@@ -9,6 +9,7 @@
 namespace fedpool::pool {
 namespace {
 
+constexpr absl::string_view kRetentionErrorUrl = "fedpool/retention";
 constexpr uint64_t kDayMs = 24h / 1ms;
 constexpr uint64_t kMinRetentionMs = 1s / 1ms;
 constexpr uint64_t kMaxRetentionMs = 3650 * kDayMs;
@@ -33,10 +34,14 @@ std::string format_retention(uint64_t retention_ms) {
 
 Status check_not_retained(const std::string& pool_name, const proto::VolumeLayout& volume) {
   if (!volume.has_retention()) return absl::OkStatus();
-  return absl::FailedPreconditionError(
+  Status status = absl::FailedPreconditionError(
       fmt::format("volume {0}/{1} is deleted and retained; `fedpool volume restore {0}/{1}` restores it, and `fedpool "
                   "volume delete {0}/{1}` deletes it for good",
                   pool_name, volume.name()));
+  status.SetPayload(kRetentionErrorUrl, absl::Cord());
+  return status;
 }
+
+bool is_retention_error(const Status& status) { return status.GetPayload(kRetentionErrorUrl).has_value(); }
 
 }  // namespace fedpool::pool

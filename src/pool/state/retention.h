@@ -14,5 +14,7 @@ Status validate_retention(uint64_t retention_ms);
 std::string format_retention(uint64_t retention_ms);
 // Fails with kFailedPrecondition if `volume` is retained.
 Status check_not_retained(const std::string& pool_name, const proto::VolumeLayout& volume);
+// Whether `status` is from check_not_retained().
+bool is_retention_error(const Status& status);
 
 }  // namespace fedpool::pool

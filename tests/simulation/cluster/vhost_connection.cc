@@ -62,6 +62,7 @@ struct VhostGuest {
   // calloc() touches no page.
   std::unique_ptr<uint8_t, decltype(&std::free)> memory{static_cast<uint8_t*>(std::calloc(queue.get_end_address(), 1)),
                                                         std::free};
+  std::unique_ptr<vhost::GuestRecord> record = std::make_unique<vhost::GuestRecord>();
 };
 
 class VhostListener::Session final : private vhost::DeviceTransport {
@@ -84,10 +85,6 @@ class VhostListener::Session final : private vhost::DeviceTransport {
   }
   void send_interrupt(uint32_t /*queue_index*/) override { channel_.write_value(kSignal); }
   void report_queue_error(uint32_t /*queue_index*/) override { FEDPOOL_CHECK(false, "a valid queue has stopped"); }
-  // The first interrupt ends the handshake.
-  Status check_volume(client::Volume& /*volume*/) override {
-    return device_->start_queue(guest_->queue.get_ring_addresses(), kQueueSize, /*has_event_index=*/true);
-  }
   void handle_size_check() override {}
   void close_connection(const Status& /*cause*/) override { destroy_timer_.post(); }
 
@@ -95,6 +92,14 @@ class VhostListener::Session final : private vhost::DeviceTransport {
     Result<std::shared_ptr<client::Volume>> volume = co_await listener_.catalog_.open_volume(guest_->options.name);
     if (!volume.ok() || guest_->options.resends_writes) co_return volume;
     co_return std::make_shared<WatchedVolume>(*std::move(volume), [this] { device_->fail(absl::OkStatus()); });
+  }
+
+  // The first interrupt ends the handshake.
+  Task<> start_device() {
+    Status status = co_await device_->wait_for_volume();
+    if (status.ok() && !is_disconnected())
+      status = device_->start_queue(guest_->queue.get_ring_addresses(), kQueueSize, /*has_event_index=*/true);
+    if (!status.ok()) device_->fail(status);
   }
 
   Task<> serve_guest() {
@@ -105,6 +110,8 @@ class VhostListener::Session final : private vhost::DeviceTransport {
     const vhost::DeviceContext context{listener_.runtime_, [this](const ExportName&) { return open_volume(); },
                                        listener_.nbd_server_, listener_.options_};
     device_.emplace(context, guest_->options.name, memory_, transport);
+    device_->set_guest_record(*guest_->record);
+    tasks_.spawn(start_device());
     while (co_await channel_.read_value<uint8_t>()) device_->handle_kick(0);
     device_->fail(absl::OkStatus());
   }

@@ -246,6 +246,10 @@ TEST_F(Rollbacks, FailTheClientsOfAGatewayThatWasSilent) {
               has_error(StatusCode::kPermissionDenied, "rolled back while it was attached"));
   volume.remove_connection();
   volume.add_connection();
+  EXPECT_THAT(cluster.run_task(volume.read(0, kBlockBytes)), has_error(StatusCode::kPermissionDenied, "--cancel"));
+  ASSERT_OK(
+      cluster.run_task(admin.release_volume("db", "disk", gateway.get_process().get_name(), /*is_cancelled=*/true)));
+  ASSERT_OK(cluster.run_task(gateway.open_volume("db", "disk")));
   expect_contents(volume, live);
 }
 

@@ -19,7 +19,7 @@ class ClosedFrontEnd : public testing::Test, public DeviceTransport {
     driver_.set_memory(bytes_.data());
     memory_.set_regions({{.bytes = bytes_}});
     volume_.checks_origin = true;
-    simulation_.run_task(device_.wait_for_volume());
+    EXPECT_OK(simulation_.run_task(device_.wait_for_volume()));
     EXPECT_OK(device_.start_queue(driver_.get_ring_addresses(), kQueueSize, /*has_event_index=*/true));
     submit_write('a');
     simulation_.advance_time(1s);
@@ -44,7 +44,6 @@ class ClosedFrontEnd : public testing::Test, public DeviceTransport {
   [[nodiscard]] bool is_disconnected() const override { return has_front_end_closed_; }
   void send_interrupt(uint32_t /*queue_index*/) override {}
   void report_queue_error(uint32_t /*queue_index*/) override { ADD_FAILURE() << "a valid queue has stopped"; }
-  Status check_volume(client::Volume& /*volume*/) override { return absl::OkStatus(); }
   void handle_size_check() override {}
   void close_connection(const Status& /*cause*/) override { has_device_closed_ = true; }
 

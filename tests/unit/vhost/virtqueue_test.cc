@@ -16,18 +16,20 @@ constexpr uint16_t kQueueSize = 8;
 
 // A guest, and a device on its memory.
 struct Machine {
-  Machine() { restart_device(); }
+  explicit Machine(bool has_event_index = true) : has_event_index(has_event_index) { restart_device(); }
   // A migration while the gateway is dead.
-  Machine(const Machine& source, std::vector<uint8_t> bytes) : driver(source.driver), bytes(std::move(bytes)) {
+  Machine(const Machine& source, std::vector<uint8_t> bytes)
+      : has_event_index(source.has_event_index), driver(source.driver), bytes(std::move(bytes)) {
     restart_device();
   }
 
   void restart_device() {
     driver.set_memory(bytes.data());
     memory.set_regions({{.bytes = bytes}});
-    queue = std::make_unique<Virtqueue>(memory, kQueueSize, /*has_event_index=*/true);
+    queue = std::make_unique<Virtqueue>(memory, kQueueSize, has_event_index);
     EXPECT_TRUE(queue->map_rings(driver.get_ring_addresses()).ok());
     queue->recover_chains();
+    EXPECT_TRUE(queue->bind_volume("5f0c9a7e31d4b286-1"));
   }
 
   void add_request(uint16_t head) {
@@ -53,6 +55,7 @@ struct Machine {
     return heads;
   }
 
+  bool has_event_index;
   QueueDriver driver{0, kQueueSize, 0};
   std::vector<uint8_t> bytes = std::vector<uint8_t>(driver.get_end_address());
   GuestMemory memory;
@@ -71,6 +74,25 @@ TEST(Virtqueue, RecoversRequestsInTheirOrderAfterTheIndicesHaveWrapped) {
   machine.add_request(1);
   machine.restart_device();
   EXPECT_EQ(machine.take_heads(), (std::vector<uint16_t>{5, 2, 7, 1}));
+}
+
+TEST(Virtqueue, RecoversStartedRequestsFirst) {
+  Machine machine;
+  for (const uint16_t head : {5, 2, 7}) machine.add_request(head);
+  ASSERT_EQ(machine.take_heads().size(), 3);
+  machine.queue->mark_started(7, /*writer_tag=*/99);
+  machine.add_request(1);
+  machine.restart_device();
+  EXPECT_EQ(machine.queue->get_next_writer_tag(), 99);
+  EXPECT_TRUE(machine.queue->has_inherited_chain());
+  EXPECT_EQ(machine.take_heads(), (std::vector<uint16_t>{7, 5, 2, 1}));
+  EXPECT_FALSE(machine.queue->has_inherited_chain());
+}
+
+TEST(Virtqueue, TellsTheVolumesOfAPoolApart) {
+  const Machine machine;
+  for (int volume_id = 2; volume_id < 1000; ++volume_id)
+    EXPECT_FALSE(machine.queue->bind_volume("5f0c9a7e31d4b286-" + std::to_string(volume_id))) << volume_id;
 }
 
 TEST(Virtqueue, RefusesAHeadThatIsInFlight) {
@@ -123,12 +145,15 @@ std::vector<std::vector<uint8_t>> list_states(const Machine& machine, const std:
 }
 
 // Kills the device after each store of random steps, and again after each store of the recovery.
-bool completes_each_request_once() {
-  Machine machine;
+bool completes_each_request_once(bool has_event_index = true) {
+  Machine machine(has_event_index);
   Random random(1);
   std::multiset<uint16_t> heads;
-  for (int step = 0; step < 24; ++step) {
-    const uint16_t head = random.draw_below(kQueueSize);
+  for (int step = 0; step < 48; ++step) {
+    // With few heads, the queue often has one request or none.
+    const uint16_t head = step < 24          ? random.draw_below(kQueueSize)
+                          : heads.size() > 1 ? *heads.begin()
+                                             : random.draw_below(2);
     const bool is_new = !heads.contains(head);
     if (is_new) machine.add_request(*heads.insert(head));
     const auto run_step = [&] {
@@ -138,7 +163,7 @@ bool completes_each_request_once() {
     for (const std::vector<uint8_t>& state : list_states(machine, run_step)) {
       Machine second(machine, state);
       std::ranges::copy(state, second.bytes.begin());
-      second.queue = std::make_unique<Virtqueue>(second.memory, kQueueSize, /*has_event_index=*/true);
+      second.queue = std::make_unique<Virtqueue>(second.memory, kQueueSize, has_event_index);
       EXPECT_TRUE(second.queue->map_rings(second.driver.get_ring_addresses()).ok());
       for (const std::vector<uint8_t>& later_state : list_states(second, [&] { second.queue->recover_chains(); })) {
         if (Machine(machine, later_state).drain_queue() != heads) return false;
@@ -150,6 +175,10 @@ bool completes_each_request_once() {
 }
 
 TEST(Virtqueue, CompletesEachRequestOnceAfterAKillAtAnyInstruction) { EXPECT_TRUE(completes_each_request_once()); }
+
+TEST(Virtqueue, NeedsNoEventIndexToSurviveAKill) {
+  EXPECT_TRUE(completes_each_request_once(/*has_event_index=*/false));
+}
 
 TEST(Virtqueue, KillsRevealThePlantedBugs) {
   for (const char* name : {"vhost.skip_exchange_tag", "vhost.assume_ordered_completion"}) {

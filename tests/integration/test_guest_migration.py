@@ -1,0 +1,320 @@
+"""What a guest may do after a migration, a pause or a gateway restart, with a front end that sends single messages."""
+
+import errno
+import mmap
+import os
+import struct
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness.fleet import Fleet
+from harness.logs import wait_for_log_text
+from harness.waiting import wait_for_listener, wait_until
+from vhost_front_end import DATA_ADDRESS, MEMORY_BYTES, USED_OFFSET, FrontEnd, Message, Request
+
+BLOCK_BYTES = 4096
+STATUS_IO_ERROR = 1
+VOLUME = "db/disk"
+
+
+@pytest.fixture
+def fleet(fleet: Fleet) -> Fleet:
+    """The gateways "source" and "destination" have a socket for the volume."""
+    fleet.start_cluster(rack_count=3, capacity="256MiB")
+    fleet.cli.run("pool", "create", "db", "--capacity=32MiB", "--iops=300", "--p99=5s")
+    fleet.cli.run("volume", "create", VOLUME, "--size=4MiB")
+    for name in ("source", "destination"):
+        fleet.add_gateway(name, name=name, vhost_user=f"{VOLUME}={get_path(fleet, name)}")
+        wait_for_listener(get_path(fleet, name))
+    return fleet
+
+
+@pytest.fixture
+def stack() -> Iterator[ExitStack]:
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def guest(fleet: Fleet, stack: ExitStack) -> FrontEnd:
+    guest = FrontEnd(stack)
+    guest.start_device(get_path(fleet, "source"))
+    guest.write_bytes(0, b"a" * BLOCK_BYTES)
+    return guest
+
+
+@pytest.fixture
+def holder(fleet: Fleet, guest: FrontEnd) -> FrontEnd:
+    fleet.cli.run("volume", "set", VOLUME, "--exclusive")
+    guest.write_bytes(0, b"a" * BLOCK_BYTES)
+    assert get_holder(fleet) == "source"
+    return guest
+
+
+def get_path(fleet: Fleet, gateway_name: str) -> Path:
+    return fleet.directory / f"{gateway_name}-vhost.sock"
+
+
+def get_holder(fleet: Fleet) -> str | None:
+    return fleet.cli.run_json("volume", "show", VOLUME)["holder"]
+
+
+def read_first_byte(fleet: Fleet) -> bytes:
+    return bytes(fleet.connect_volume(VOLUME).pread(1, 0))
+
+
+def start_gateway(fleet: Fleet, name: str) -> None:
+    fleet.start_processes(name)
+    wait_for_listener(get_path(fleet, name))
+
+
+def start_write(guest: FrontEnd, byte: bytes) -> int:
+    guest.memory[DATA_ADDRESS : DATA_ADDRESS + BLOCK_BYTES] = byte * BLOCK_BYTES
+    return guest.start_request(Request.WRITE, 0, [(DATA_ADDRESS, BLOCK_BYTES)])
+
+
+def run_write(guest: FrontEnd, byte: bytes) -> int:
+    return guest.wait_for_status(start_write(guest, byte))
+
+
+def expect_nbd_refusal(fleet: Fleet, gateway_name: str) -> None:
+    with pytest.raises(nbd.Error) as error:
+        fleet.connect_volume(VOLUME, gateway_name).pwrite(b"x" * BLOCK_BYTES, 0)
+    assert error.value.errnum == errno.EPERM
+
+
+@pytest.mark.parametrize("destination_name", ["destination", "source"])
+@pytest.mark.parametrize("is_exclusive", [True])
+def test_source_does_not_replay_its_write(
+    fleet: Fleet, guest: FrontEnd, destination_name: str, is_exclusive: bool
+) -> None:
+    fleet.cli.run("volume", "set", VOLUME, f"--exclusive={is_exclusive}")
+    guest.write_bytes(0, b"a" * BLOCK_BYTES)
+    fleet.kill_processes("source")
+    status_address = start_write(guest, b"b")
+    start_gateway(fleet, "source")
+    if is_exclusive and destination_name != "source":
+        for flags in ([], ["--cancel"]):
+            fleet.cli.run("volume", "release", VOLUME, "--gateway=source", *flags)
+    migrated = guest.copy_guest()
+    migrated.start_device(get_path(fleet, destination_name))
+    assert migrated.wait_for_status(status_address) == 0
+    assert run_write(migrated, b"c") == 0
+    guest.start_device(get_path(fleet, "source"))
+    assert guest.wait_for_status(status_address) == STATUS_IO_ERROR
+    assert read_first_byte(fleet) == b"c"
+    assert run_write(migrated, b"d") == 0
+
+
+def test_migrated_guest_waits_for_its_own_volume(fleet: Fleet, guest: FrontEnd) -> None:
+    fleet.cli.run("volume", "create", "db/other", "--size=4MiB")
+    fleet.add_gateway("other", vhost_user=f"db/other={get_path(fleet, 'other')}")
+    wait_for_listener(get_path(fleet, "other"))
+    guest.stop_device()
+    status_address = start_write(guest, b"b")
+    migrated = guest.copy_guest()
+    with pytest.raises(ConnectionError):
+        migrated.start_device(get_path(fleet, "other"))
+        migrated.get_capacity_bytes()
+    assert fleet.connect_volume("db/other").pread(1, 0) == b"\0"
+    migrated.start_device(get_path(fleet, "destination"))
+    assert migrated.wait_for_status(status_address) == 0
+
+
+def test_reconnection_during_a_migration_marks_all_pages(fleet: Fleet, guest: FrontEnd) -> None:
+    guest.start_logging()
+    guest.read_bytes(0, BLOCK_BYTES)
+    fleet.kill_processes("source")
+    start_gateway(fleet, "source")
+    guest.start_device(get_path(fleet, "source"))
+    assert guest.dirty_log[:] == b"\xff" * (MEMORY_BYTES // 4096 // 8)
+    guest.stop_device()
+    migrated = guest.copy_guest()
+    migrated.start_device(get_path(fleet, "destination"))
+    assert run_write(migrated, b"b") == 0
+
+
+def test_guest_that_has_lost_its_dirty_log_is_refused(fleet: Fleet, guest: FrontEnd) -> None:
+    guest.start_logging()
+    guest.read_bytes(0, BLOCK_BYTES)
+    fleet.kill_processes("source")
+    migrated = guest.copy_guest()
+    for _ in range(2):
+        migrated.start_device(get_path(fleet, "destination"))
+        assert run_write(migrated, b"b") == STATUS_IO_ERROR
+    wait_for_log_text(fleet.get_log_path("destination"), "its memory lacks data")
+    migrated.reset_device()
+    migrated.start_device(get_path(fleet, "destination"))
+    assert run_write(migrated, b"c") == 0
+
+
+def test_idle_migrated_guest_is_refused_after_a_rollback(fleet: Fleet, guest: FrontEnd) -> None:
+    fleet.cli.run("snapshot", "create", f"{VOLUME}@first")
+    guest.stop_device()
+    guest.socket.close()
+    migrated = guest.copy_guest()
+    migrated.start_device(get_path(fleet, "destination"))
+    with mmap.mmap(migrated.get_inflight_file(), 64) as region:
+        wait_until(lambda: any(region[56:]), "the record of the rollback's ID")
+    migrated.socket.close()
+    wait_until(lambda: fleet.cli.run("volume", "rollback", f"{VOLUME}@first"), "the rollback")
+    migrated.start_device(get_path(fleet, "destination"))
+    assert run_write(migrated, b"b") == STATUS_IO_ERROR
+
+
+def test_stopped_guest_passes_its_claim_only_to_its_migration(fleet: Fleet, holder: FrontEnd) -> None:
+    holder.start_logging()
+    holder.stop_device()
+    expect_nbd_refusal(fleet, "destination")
+    holder.start_device()
+    assert run_write(holder, b"b") == 0
+    holder.end_logging()
+    holder.stop_device()
+    migrated = holder.copy_guest()
+    migrated.start_device(get_path(fleet, "destination"))
+    assert run_write(migrated, b"c") == 0
+    assert get_holder(fleet) == "destination"
+    migrated.socket.close()
+    wait_until(lambda: get_holder(fleet) is None, "the end of the claim")
+    holder.start_device()
+    assert run_write(holder, b"d") == STATUS_IO_ERROR
+
+
+def test_running_guest_keeps_its_claim_from_a_copy(fleet: Fleet, holder: FrontEnd) -> None:
+    holder.stop_device()
+    copy = holder.copy_guest()
+    holder.start_device()
+    assert run_write(holder, b"b") == 0
+    time.sleep(1)
+    copy.start_device(get_path(fleet, "destination"))
+    assert run_write(copy, b"c") == STATUS_IO_ERROR
+    assert run_write(holder, b"d") == 0
+
+
+def test_clients_of_one_gateway_exclude_each_other(fleet: Fleet, stack: ExitStack, holder: FrontEnd) -> None:
+    second = FrontEnd(stack)
+    second.start_device(get_path(fleet, "source"))
+    assert run_write(second, b"b") == STATUS_IO_ERROR
+    expect_nbd_refusal(fleet, "source")
+    holder.stop_device()
+    holder.reset_device()
+    holder.start_device()
+    assert run_write(holder, b"c") == 0
+    holder.socket.close()
+    wait_until(lambda: get_holder(fleet) is None, "the end of the claim")
+    assert run_write(second, b"d") == STATUS_IO_ERROR
+    second.stop_device()
+    second.reset_device()
+    second.start_device()
+    assert run_write(second, b"e") == 0
+
+
+def test_gateways_of_one_name_exclude_each_other(fleet: Fleet) -> None:
+    fleet.cli.run("volume", "set", VOLUME, "--exclusive")
+    fleet.add_gateway("twin", name="source")
+    first = fleet.connect_volume(VOLUME, "source")
+    first.pwrite(b"a" * BLOCK_BYTES, 0)
+    fleet.kill_processes("source")
+    expect_nbd_refusal(fleet, "twin")
+    start_gateway(fleet, "source")
+    fleet.connect_volume(VOLUME, "source").pwrite(b"b" * BLOCK_BYTES, 0)
+
+
+def test_claim_passes_on_after_a_restart_of_the_whole_host(fleet: Fleet, stack: ExitStack, holder: FrontEnd) -> None:
+    fleet.kill_processes("source")
+    holder.socket.close()
+    start_gateway(fleet, "source")
+    successor = FrontEnd(stack)
+    successor.start_device(get_path(fleet, "source"))
+    assert run_write(successor, b"b") == 0
+
+
+def test_claim_of_a_paused_guest_ends_with_its_connection(fleet: Fleet, holder: FrontEnd) -> None:
+    holder.stop_device()
+    fleet.kill_processes("source")
+    start_gateway(fleet, "source")
+    holder.connect(get_path(fleet, "source"))
+    holder.get_capacity_bytes()
+    holder.socket.close()
+    wait_until(lambda: get_holder(fleet) is None, "the end of the claim")
+
+
+def test_claim_of_a_closed_connection_is_void(fleet: Fleet, stack: ExitStack) -> None:
+    fleet.cli.run("volume", "set", VOLUME, "--exclusive")
+    manager = fleet.cli.get_pool("db")["manager"]
+    guest = FrontEnd(stack)
+    guest.start_device(get_path(fleet, "source"))
+    guest.read_bytes(0, BLOCK_BYTES)
+    fleet.pause_processes(manager)
+    start_write(guest, b"a")
+    time.sleep(0.2)
+    guest.socket.close()
+    time.sleep(0.2)
+    fleet.resume_processes(manager)
+    time.sleep(2)
+    fleet.connect_volume(VOLUME).pwrite(b"b" * BLOCK_BYTES, 0)
+
+
+def test_connection_without_a_handshake_gets_its_replies(fleet: Fleet, stack: ExitStack) -> None:
+    guest = FrontEnd(stack)
+    guest.connect(get_path(fleet, "source"), has_handshake=False)
+    guest.socket.send(struct.pack("IIIII", Message.SET_VRING_NUM, 1 | 8, 8, 0, 16))
+    assert guest.receive_reply()[0] == bytes(8)
+    assert guest.call_device(Message.GET_VRING_BASE, struct.pack("II", 0, 0)) == b""
+
+
+@pytest.mark.parametrize("flags", [[], ["--retain=1h"]])
+def test_requests_to_a_deleted_volume_fail_after_a_restart(fleet: Fleet, guest: FrontEnd, flags: list[str]) -> None:
+    fleet.cli.run("volume", "delete", VOLUME, "--force", *flags)
+    fleet.kill_processes("source")
+    start_gateway(fleet, "source")
+    guest.start_device(get_path(fleet, "source"))
+    assert run_write(guest, b"b") == STATUS_IO_ERROR
+    if flags:
+        fleet.cli.run("volume", "restore", VOLUME)
+        wait_until(lambda: run_write(guest, b"c") == 0, "a write to the restored volume")
+
+
+def test_device_writes_nothing_behind_the_used_ring(guest: FrontEnd) -> None:
+    assert guest.memory[USED_OFFSET + 4 + 16 * 8 :][:2] == bytes(2)
+
+
+def test_full_call_event_blocks_no_thread(guest: FrontEnd) -> None:
+    with os.fdopen(os.eventfd(0)) as call_event:
+        guest.send_message(Message.SET_VRING_CALL, bytes(8), [call_event.fileno()])
+        guest.call_device(Message.GET_FEATURES)
+        os.eventfd_read(call_event.fileno())
+        os.eventfd_write(call_event.fileno(), 2**64 - 2)
+        os.set_blocking(call_event.fileno(), True)
+        for _ in range(100):
+            guest.read_bytes(0, BLOCK_BYTES)
+
+
+def test_oversized_memory_table_is_refused(fleet: Fleet, stack: ExitStack) -> None:
+    guest = FrontEnd(stack)
+    guest.connect(get_path(fleet, "source"))
+    guest.send_message(Message.SET_MEM_TABLE, struct.pack("II4Q", 1, 0, 0, 1 << 45, 0, 0), [guest.create_file(1 << 45)])
+    with pytest.raises(ConnectionError):
+        guest.call_device(Message.GET_FEATURES)
+
+
+def test_gateway_refuses_an_invalid_host_name(fleet: Fleet) -> None:
+    script = f'hostname {"h" * 64} && exec "$@"'
+    fleet.define_gateway("named").command_prefix = [
+        "unshare",
+        "--user",
+        "--map-root-user",
+        "--uts",
+        "sh",
+        "-c",
+        script,
+        "sh",
+    ]
+    with pytest.raises(RuntimeError):
+        fleet.start_processes("named")
+    assert "set --name" in fleet.read_log("named")

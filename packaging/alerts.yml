@@ -40,7 +40,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Pool {{ $labels.pool }} misses its p99 target within its IOPS budget."}
       - alert: FedpoolSloMissed
-        expr: max by (pool) (increase(fedpool_pool_slo_windows_total{result="missed"}[1h])) > 2
+        expr: max by (pool) (increase(fedpool_pool_slo_windows_total{result="missed"}[1h])) > 2.5
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Pool {{ $labels.pool }} missed its SLO in several windows of the last hour."}

@@ -52,8 +52,7 @@ std::optional<proto::PoolTarget> make_addition(const proto::PoolTarget& held, pr
 }
 
 // Returns a warning if a new pool takes headroom that the loss of a rack would need, or an empty string.
-std::string check_rack_headroom(std::vector<proto::RackSummary> racks, const proto::PoolTarget& target) {
-  ClusterStatus status{std::move(racks)};
+std::string check_rack_headroom(ClusterStatus status, const proto::PoolTarget& target) {
   *status.pools.emplace_back().mutable_target() = target;
   const double added_iops = shaper::compute_target_iops(target, sum_racks(status.racks).write_surcharge());
   proto::RackSummary& added_grants = status.racks.emplace_back();
@@ -63,6 +62,15 @@ std::string check_rack_headroom(std::vector<proto::RackSummary> racks, const pro
   if (assessment.shortfalls.empty()) return "";
   return fmt::format("with this pool, the fleet has no headroom for the loss of its largest rack ({}): short of {}",
                      assessment.rack, fmt::join(assessment.shortfalls, " and "));
+}
+
+// Without the pools, check_rack_headroom() counts the existing grants only in the fleet's total. That suffices for a
+// warning in a large fleet, where a query of all pools would make each creation costly.
+Task<ClusterStatus> add_existing_pools(AdminClient& admin, std::vector<proto::RackSummary> racks, bool is_required) {
+  ClusterStatus status{std::move(racks)};
+  if (is_required || membership::count_servers(sum_racks(status.racks)) <= kMaxProbedServerCount)
+    status.pools = (co_await admin.list_pools(PoolDetail::kSummary)).value_or(std::vector<proto::PoolStatus>());
+  co_return status;
 }
 
 }  // namespace
@@ -79,7 +87,9 @@ Task<Result<PoolCreation>> AdminClient::create_and_assess_pool(std::string pool_
   FEDPOOL_CO_RETURN_IF_ERROR(pool::merge_labels(labels, options.labels));
   const Result<std::vector<proto::RackSummary>> racks = co_await list_recent_racks();
   if (!racks.ok()) co_return racks.status();
-  const std::string warning = check_rack_headroom(*racks, target);
+  const ClusterStatus fleet =
+      co_await add_existing_pools(*this, *racks, options.requires_headroom || options.is_dry_run);
+  const std::string warning = check_rack_headroom(fleet, target);
   std::string refusal = check_rack_reserve(*racks, target);
   if (refusal.empty() && options.requires_headroom) refusal = warning;
   // A refused pool gets a dry run, because the creation of an existing pool succeeds.
@@ -103,7 +113,7 @@ Task<Result<PoolCreation>> AdminClient::create_and_assess_pool(std::string pool_
     return check_rack_reserve(*racks, multiply_target(target, count)).empty();
   });
   creation.fitting_count_with_headroom = find_max_count(*creation.fitting_count, [&](uint64_t count) {
-    return check_rack_headroom(*racks, multiply_target(target, count)).empty();
+    return check_rack_headroom(fleet, multiply_target(target, count)).empty();
   });
   co_return creation;
 }
@@ -162,7 +172,8 @@ Task<Result<TargetAssessment>> AdminClient::assess_pool_target(std::string pool_
                     format_size(addition->capacity_bytes()), format_count(addition->iops()), get_message(status)));
   }
   FEDPOOL_CO_RETURN_IF_ERROR(status);
-  co_return TargetAssessment{*target, check_rack_headroom(*racks, *addition)};
+  const ClusterStatus fleet = co_await add_existing_pools(*this, *racks, /*is_required=*/true);
+  co_return TargetAssessment{*target, check_rack_headroom(fleet, *addition)};
 }
 
 Task<Result<uint64_t>> AdminClient::count_fitting_pools(proto::PoolTarget target) {

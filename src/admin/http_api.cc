@@ -209,6 +209,10 @@ Task<HttpResponse> handle_http_request(AdminClient& admin, StatusCache& cache, c
   if (permission->role == Role::kReader && request.method != "GET")
     co_return make_error_response(403, absl::PermissionDeniedError("the token is read-only"));
 
+  if (permission->pool && request.admit_tenant && !request.admit_tenant(to_number(permission->pool->pool_id))) {
+    co_return make_error_response(503, absl::UnavailableError("the pool has too many requests in progress; repeat it"));
+  }
+
   const std::vector<std::string> segments = absl::StrSplit(path, '/');
   std::vector<std::string> allowed_methods;
   for (const ApiRoute& route : get_api_routes()) {

@@ -60,7 +60,7 @@ class HttpServer::Connection final : public StreamHandler {
   }
 
   // Answers one request, and returns whether another may follow.
-  Task<bool> serve_request(const Handler& handler) {
+  Task<bool> serve_request(const HttpServer& server) {
     RequestParser parser;
     parser.header_limit(kMaxHeaderBytes);
     parser.body_limit(kMaxBodyBytes);
@@ -77,16 +77,24 @@ class HttpServer::Connection final : public StreamHandler {
     const auto& request = parser.get();
     const bool is_head = request.method() == http::verb::head;
     is_idle_ = false;
+    const auto admit_tenant = [&](uint64_t tenant_id) {
+      if (server.has_room_for_tenant(tenant_id)) tenant_id_ = tenant_id;
+      return tenant_id_.has_value();
+    };
     Task<HttpResponse> call =
-        handler({is_head ? "GET" : request.method_string(), request.target(), authorization, request.body(),
-                 stream_->get_peer_address(), [this] { return confirm_client(); }});
+        server.handler_({is_head ? "GET" : request.method_string(), request.target(), authorization, request.body(),
+                         stream_->get_peer_address(), [this] { return confirm_client(); }, admit_tenant});
     if (!is_head && request.method() != http::verb::get) call = run_while_connected(std::move(call));
     const HttpResponse response = co_await call;
     log_change(parser, response);
     const bool is_sent = co_await write_response(response, request.keep_alive(), !is_head);
     is_idle_ = true;
+    tenant_id_.reset();
     co_return is_sent&& request.keep_alive();
   }
+
+  // Present while a request of a tenant is in progress.
+  [[nodiscard]] std::optional<uint64_t> get_tenant_id() const { return tenant_id_; }
 
   // Returns false if a request is in progress.
   bool close_if_idle() {
@@ -213,6 +221,7 @@ class HttpServer::Connection final : public StreamHandler {
   Condition changed_;
   std::string input_;
   size_t probe_bytes_ = 0;  // Of the next response, which have been sent already.
+  std::optional<uint64_t> tenant_id_;
   bool is_idle_ = true;
   bool is_input_closed_ = false;
   bool has_failed_ = false;
@@ -226,6 +235,13 @@ Status HttpServer::listen(const Address& address) {
   return absl::OkStatus();
 }
 
+bool HttpServer::has_room_for_tenant(uint64_t tenant_id) const {
+  const size_t own_count = std::ranges::count(connections_, std::optional(tenant_id), &Connection::get_tenant_id);
+  const size_t total_count =
+      connections_.size() - std::ranges::count(connections_, std::optional<uint64_t>(), &Connection::get_tenant_id);
+  return own_count + total_count + kReservedConnectionCount < kMaxConnectionCount;
+}
+
 Task<> HttpServer::serve_connection(std::unique_ptr<Stream> stream) {
   if (connections_.size() >= kMaxConnectionCount && !std::ranges::any_of(connections_, &Connection::close_if_idle)) {
     co_return;
@@ -233,7 +249,7 @@ Task<> HttpServer::serve_connection(std::unique_ptr<Stream> stream) {
   Connection connection(runtime_, std::move(stream));
   const auto entry = connections_.insert(connections_.end(), &connection);
   const absl::Cleanup erase_entry = [&] { connections_.erase(entry); };
-  while (co_await connection.serve_request(handler_)) connections_.splice(connections_.end(), connections_, entry);
+  while (co_await connection.serve_request(*this)) connections_.splice(connections_.end(), connections_, entry);
 }
 
 }  // namespace fedpool::admin

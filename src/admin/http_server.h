@@ -20,6 +20,9 @@ struct HttpRequest {
   Address peer_address;
   // Succeeds once the client's socket has been open at some time after this call. Null for a request in memory.
   std::function<Task<Status>()> confirm_client;
+  // Charges the connection to a tenant until the response is sent. Returns false if that tenant has its share of the
+  // connections. Null for a request in memory.
+  std::function<bool(uint64_t tenant_id)> admit_tenant;
 };
 
 struct HttpResponse {
@@ -41,6 +44,8 @@ class HttpServer {
   static constexpr size_t kMaxBodyBytes = 64 * kKiB;
   // Beyond it, a new connection replaces the one that has waited longest for a request.
   static constexpr size_t kMaxConnectionCount = 256;
+  // No tenant gets these. Each may have as many others as are left.
+  static constexpr size_t kReservedConnectionCount = 32;
   // For receiving a whole request, and for sending a whole response.
   static constexpr Duration kTransferTimeout = 30s;
 
@@ -52,6 +57,7 @@ class HttpServer {
   class Connection;
 
   Task<> serve_connection(std::unique_ptr<Stream> stream);
+  [[nodiscard]] bool has_room_for_tenant(uint64_t tenant_id) const;
 
   Runtime& runtime_;
   Handler handler_;

@@ -1,9 +1,11 @@
 #include "cli/pool_sockets.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/log.h"
 #include "cli/files.h"
+#include "runtime/linux/socket_network.h"
 
 namespace fedpool::cli {
 namespace {
@@ -16,7 +18,12 @@ constexpr Duration kPollIntervalPerPool = 5ms;
 
 Status PoolSockets::start_polling() {
   const std::string path = arguments_.get_text("--nbd-socket-dir");
+  const bool is_new = access(path.c_str(), F_OK) != 0;
   FEDPOOL_RETURN_IF_ERROR(make_directory(path));
+  // The umask of the service would keep the groups from their sockets.
+  const bool has_groups = arguments_.contains("--pool-group-prefix") || arguments_.contains("--nbd-socket-group");
+  if (is_new && has_groups && chmod(path.c_str(), 0711) != 0)
+    return absl::ErrnoToStatus(errno, "cannot set the mode of " + path);
   if (access(path.c_str(), W_OK | X_OK) != 0) return absl::ErrnoToStatus(errno, "cannot create sockets in " + path);
   log_info("serving NBD at {}/POOL.sock", path);
   tasks_.spawn(poll_pools());
@@ -64,6 +71,9 @@ Task<> PoolSockets::update_sockets(std::vector<proto::PoolRef> pools) {
 
 Status PoolSockets::listen(const std::string& pool_name, Socket& socket) {
   const std::string path = std::filesystem::path(arguments_.get_text("--nbd-socket-dir")) / (pool_name + ".sock");
+  // listen() would wait for the exit of a predecessor, on the thread that serves I/O. The next poll repeats this.
+  if (!free_unix_socket_path(path) || !free_unix_socket_path(path + "~"))
+    return absl::ErrnoToStatus(EADDRINUSE, "cannot listen on unix:" + path);
   auto listener = runtime_.get_network().listen(
       "unix:" + path, [this, pool = nbd::PermittedPool{pool_name, socket.pool_id}](std::unique_ptr<Stream> stream) {
         server_.add_pool_connection(std::move(stream), pool);

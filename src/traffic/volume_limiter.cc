@@ -22,14 +22,15 @@ bool VolumeLimiter::Limit::set_rate(double rate, TimePoint now) {
   const bool was_full = bucket_.is_full(now);
   burst_ = rate > 0 ? std::max(min_burst_, rate * to_seconds(kBurstTime)) : 0;
   bucket_ = {rate, burst_};
-  if (rate > 0 && !was_full) bucket_.consume(std::max(0.0, burst_ - balance), now);
+  // A full bucket would give each new volume a burst of the pool's limit.
+  if (rate > 0 && (!was_full || previous_rate == 0)) bucket_.consume(std::max(0.0, burst_ - balance), now);
   return is_reported_throttled_ && std::abs(rate - previous_rate) > kMinUnstableChange * previous_rate;
 }
 
 TimePoint VolumeLimiter::Limit::get_ready_time(TimePoint now) const {
   if (rate_ == 0) return now;
   const double balance = bucket_.get_balance(now);
-  return balance > 0 ? now : now + from_seconds(std::min(-balance / rate_, to_seconds(kMaxSleepTime))) + 1us;
+  return balance >= 0 ? now : now + from_seconds(std::min(-balance / rate_, to_seconds(kMaxSleepTime))) + 1us;
 }
 
 bool VolumeLimiter::Limit::consume_tokens(double amount, TimePoint now) {
@@ -54,27 +55,31 @@ std::optional<proto::RateUsage> VolumeLimiter::Limit::take_usage(TimePoint now) 
 }
 
 std::optional<Task<>> VolumeLimiter::throttle_request(uint64_t payload_bytes) {
-  if (waiting_count_ == 0 && try_admit(payload_bytes)) return std::nullopt;
-  return wait_for_tokens(payload_bytes);
+  const TimePoint now = scheduler_.get_time();
+  if (waiting_count_ > 0 || !requests_.has_tokens(1, now) ||
+      !bytes_.has_tokens(static_cast<double>(payload_bytes), now))
+    return wait_for_tokens(payload_bytes);
+  charge_request(payload_bytes);
+  return std::nullopt;
 }
 
-bool VolumeLimiter::try_admit(uint64_t payload_bytes) {
+void VolumeLimiter::charge_request(uint64_t payload_bytes) {
   const TimePoint now = scheduler_.get_time();
-  if (requests_.get_ready_time(now) > now || bytes_.get_ready_time(now) > now) return false;
   bool needs_report = requests_.consume_tokens(1, now);
   needs_report |= bytes_.consume_tokens(static_cast<double>(payload_bytes), now);
   if (needs_report) request_report_();
-  return true;
 }
 
 Task<> VolumeLimiter::wait_for_tokens(uint64_t payload_bytes) {
   FEDPOOL_COVER("traffic.throttled_request");
   const ScopedIncrement waiting(waiting_count_);
   const Mutex::Guard lock = co_await queue_.lock();
-  while (!try_admit(payload_bytes)) {
-    const TimePoint now = scheduler_.get_time();
+  charge_request(payload_bytes);
+  for (TimePoint now = scheduler_.get_time();; now = scheduler_.get_time()) {
+    const TimePoint ready_time = std::max(requests_.get_ready_time(now), bytes_.get_ready_time(now));
+    if (ready_time <= now) co_return;
     if (requests_.needs_report(now) || bytes_.needs_report(now)) request_report_();
-    co_await rates_changed_.wait_until(std::max(requests_.get_ready_time(now), bytes_.get_ready_time(now)));
+    co_await rates_changed_.wait_until(ready_time);
   }
 }
 

@@ -18,7 +18,8 @@ class VolumeLimiter {
   VolumeLimiter(Scheduler& scheduler, std::function<void()> request_report)
       : scheduler_(scheduler), request_report_(std::move(request_report)) {}
 
-  // Returns the wait that must precede the request, if any. Requests pass in FIFO order.
+  // Returns the wait that must precede the request, if any. Requests pass in FIFO order, each once all its tokens
+  // have accrued, so the end of a volume forgives nothing.
   std::optional<Task<>> throttle_request(uint64_t payload_bytes);
   // Moves the usage since the previous call to `demand`.
   void take_demand(proto::VolumeDemand& demand);
@@ -32,8 +33,11 @@ class VolumeLimiter {
 
     // Returns whether the consumer is throttled and the rate has changed much, which suggests that it will again.
     bool set_rate(double rate, TimePoint now);
-    // Returns `now` if a request may pass.
+    // Returns `now` if the bucket is not in debt.
     [[nodiscard]] TimePoint get_ready_time(TimePoint now) const;
+    [[nodiscard]] bool has_tokens(double amount, TimePoint now) const {
+      return rate_ == 0 || bucket_.get_balance(now) >= amount;
+    }
     [[nodiscard]] bool needs_report(TimePoint now) const {
       return !is_reported_throttled_ && get_ready_time(now) > now;
     }
@@ -54,7 +58,7 @@ class VolumeLimiter {
   // Absorbs random arrivals at a low rate.
   static constexpr double kMinBurstCount = 4;
 
-  bool try_admit(uint64_t payload_bytes);
+  void charge_request(uint64_t payload_bytes);
   Task<> wait_for_tokens(uint64_t payload_bytes);
 
   Scheduler& scheduler_;

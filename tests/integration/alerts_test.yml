@@ -35,3 +35,13 @@ tests:
           - {labels: '{alertname="FedpoolDirectoryUnavailable"}', value: 1}
           - {labels: '{alertname="FedpoolLatencyAboveTarget", pool="slow"}', value: 1}
           - {labels: '{alertname="FedpoolSnapshotLimitNear", pool="single"}', value: 1}
+  # increase() extrapolates, so two misses count as slightly more than 2.
+  - interval: 1m
+    input_series:
+      - {series: 'fedpool_pool_slo_windows_total{pool="two", result="missed"}', values: 1x60 2x5 3x20}
+      - {series: 'fedpool_pool_slo_windows_total{pool="three", result="missed"}', values: 1x60 2x5 4x20}
+    promql_expr_test:
+      - expr: count by (pool) (ALERTS{alertname="FedpoolSloMissed"})
+        eval_time: 80m30s
+        exp_samples:
+          - {labels: '{pool="three"}', value: 1}

@@ -3,8 +3,10 @@
 import hashlib
 import hmac
 import mmap
+import os
 import random
 import struct
+import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -213,3 +215,13 @@ def test_rollback_needs_no_key(fleet: Fleet) -> None:
     fleet.cli.run("volume", "rollback", "db/disk@first")
     with connect_libnbd(fleet.get_uri("db/disk", "host")) as handle:
         assert handle.pread(3 * BLOCK_BYTES, 0) == bytes(BLOCK_BYTES) + MARKER_BLOCK + bytes(BLOCK_BYTES)
+
+
+def test_key_program_fails_below_a_mount_point_that_is_not_mounted(tmp_path: Path) -> None:
+    directory = tmp_path / "share/keys"
+    directory.mkdir(parents=True)
+    environment = os.environ | {"FEDPOOL_KEY_DIR": str(directory), "LIBMOUNT_FSTAB": str(tmp_path / "fstab")}
+    for mount_point, exit_code in ((tmp_path / "share", 1), (directory, 1), (tmp_path / "other", 0)):
+        (tmp_path / "fstab").write_text(f"server:/keys {mount_point} nfs defaults 0 0\n")
+        assert subprocess.run([KEY_PROGRAM, "create", "ab-1"], env=environment, check=False).returncode == exit_code
+        assert (directory / "ab-1").exists() == (exit_code == 0)

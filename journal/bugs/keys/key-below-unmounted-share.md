@@ -11,3 +11,7 @@
 - **Cost:** The first attachment of a volume takes one more call of the key program. The cluster's first key needs the
   directory and every encrypted pool.
 - **Test:** `Encryption.EmptyKeyServiceGetsNoKeyWhileAnotherPoolHasOne`.
+- **Open:** a second tester showed the remainder: the cluster's first key, below a mount point that is not in `/etc/fstab`
+  (`test_first_key_of_a_cluster_is_not_stored_below_a_mount_point`). That directory equals the correct one of a single host,
+  so only a marker from the operator can tell them apart. It would make every set-up of 0.5.0 without a key fail, and was
+  not built.

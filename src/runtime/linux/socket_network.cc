@@ -180,6 +180,13 @@ class UdpSocket final : public DatagramSocket {
 
 }  // namespace
 
+bool free_unix_socket_path(const std::string& path) {
+  if (const Result<SocketAddresses> address = parse_numeric_address("unix:" + path); address.ok())
+    remove_stale_unix_socket(address->front());
+  struct stat attributes{};
+  return lstat(path.c_str(), &attributes) != 0;
+}
+
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address, AcceptHandler handler) {
   Result<BoundSocket> socket = open_bound_socket(address, SOCK_STREAM);
   if (!socket.ok()) return socket.status();

@@ -5,6 +5,9 @@
 
 namespace fedpool {
 
+// Removes a socket file without a listener. Returns whether `path` is then absent, so that listening does not block.
+bool free_unix_socket_path(const std::string& path);
+
 // TCP, Unix and UDP sockets. Binding may block the thread, which is acceptable only at startup.
 class SocketNetwork final : public Network {
  public:

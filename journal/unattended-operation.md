@@ -42,6 +42,9 @@ for independent failures. The last column multiplies by 20.
 
 The second row omits the time until the operator acts. Such a shard is not repaired meanwhile, and each hour of it loses the last copy with a probability of 0.00017, or **0.013 a year for a response time of one hour**.
 
+**Correction.** That holds only while the pool has no manager. With one, the learners of the repair copy the last replica
+(`LastCopyOfAShard.*`), and a recovery continues from them. The figure is an upper bound.
+
 Copying that shard's surviving replica at once was not built. The copy must not count in any quorum, because it may lack acknowledged writes, and `cluster recover` would have to rank it against the
 returning replicas. That is a new kind of member, and too large a change for the last day of a release.
 

@@ -59,7 +59,7 @@ Task<Result<proto::RecoveryPlan>> ClusterRecovery::make_plan() {
 }
 
 Task<Status> ClusterRecovery::inspect_cluster() {
-  cluster_ = {};
+  cluster_ = {.selected_pool_name = pool_name_};
   cluster_record_.Clear();
   replicas_by_group_.clear();
   asked_servers_.clear();
@@ -83,7 +83,8 @@ Task<Status> ClusterRecovery::inspect_cluster() {
       listed_servers, std::back_inserter(cluster_.silent_servers),
       [&](const proto::ServerRef& server) { return !cluster_.answered_servers.contains(get_server_id(server)); });
   co_await find_removed_servers();
-  if (pool_name_.empty() || !cluster_.pools.empty() || plan_id_ != 0) co_return absl::OkStatus();
+  const auto has_name = [&](const auto& entry) { return entry.second.entry.name() == pool_name_; };
+  if (pool_name_.empty() || std::ranges::any_of(cluster_.pools, has_name) || plan_id_ != 0) co_return absl::OkStatus();
   co_return absl::NotFoundError(fmt::format("no server that answers knows pool '{}'", pool_name_));
 }
 
@@ -126,7 +127,7 @@ bool ClusterRecovery::is_selected(const proto::PoolRef& pool) const {
   if (is_executing_)
     return std::ranges::count(confirmed_plan_->pools(), pool.pool_id(), &proto::PoolRecovery::pool_id) > 0;
   // A new member has no catalog yet, and so no name of its pool.
-  return !pool.name().empty() && (pool_name_.empty() || pool.name() == pool_name_);
+  return !pool.name().empty();
 }
 
 Task<> ClusterRecovery::inspect_pools() {
@@ -211,8 +212,11 @@ Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id
   uint64_t remaining_plan_id = 0;
   for (TimePoint deadline = runtime_.get_time() + kProgressTimeout; runtime_.get_time() < deadline;
        co_await sleep_for(runtime_, kStepInterval)) {
-    const Result<proto::RecoveryPlan> plan = co_await make_plan();
+    Result<proto::RecoveryPlan> plan = co_await make_plan();
     FEDPOOL_CO_RETURN_IF_ERROR(plan.status());
+    // These describe the fence, which is done even if some server has yet to learn of it.
+    plan->clear_affected_pools();
+    plan->clear_may_lose_unknown_pools();
     FEDPOOL_CO_RETURN_IF_ERROR(check_coverage(*plan));
     if (plan->plan_id() == 0) {
       step_status = check_blocked_recoveries(*plan);
@@ -228,9 +232,9 @@ Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id
     step_status = co_await run_step(*plan);
     log_debug("recovery step of plan_id={:016x}: {}", plan->plan_id(), step_status.ToString());
   }
-  co_return absl::UnavailableError(
-      fmt::format("the recovery is incomplete; repeat the command: {}",
-                  step_status.ok() ? "a group has not elected a leader" : get_message(step_status)));
+  co_return absl::UnavailableError(fmt::format(
+      "the recovery is incomplete; repeat the command: {}",
+      step_status.ok() ? "a group or a shard has not resumed; see `fedpool pool list`" : get_message(step_status)));
 }
 
 template <typename Request>
@@ -319,6 +323,19 @@ std::vector<std::string> list_plan_warnings(const proto::RecoveryPlan& plan) {
         return std::ranges::any_of(pool.shards(), &proto::ShardRecovery::may_lack_known_writes);
       })) {
     warnings.emplace_back("The snapshots of the volumes that may lose writes expire, also held ones.");
+  }
+  if (plan.may_lose_unknown_pools()) {
+    warnings.emplace_back(
+        "ACKNOWLEDGED WRITES MAY BE LOST in pools that only the lost servers know: the directory may lack entries, and "
+        "such a pool is lost whole. Check that `fedpool pool list` has every pool.");
+  }
+  const auto may_have_moved = [](const proto::PoolRecovery& pool) {
+    return pool.has_group() && std::ranges::any_of(pool.shards(), &proto::ShardRecovery::may_lack_writes);
+  };
+  if (std::ranges::any_of(plan.pools(), may_have_moved)) {
+    warnings.emplace_back(
+        "Start every server that `fedpool server list` lacks, and plan again. If a marked shard has moved to one, that "
+        "copy is deleted when the server returns after the recovery.");
   }
   if (!plan.lost_servers().empty()) {
     warnings.emplace_back(

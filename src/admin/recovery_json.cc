@@ -30,6 +30,7 @@ Json make_pool(const proto::PoolRecovery& pool) {
   for (const proto::ShardRecovery& shard : pool.shards()) {
     document["shards"].push_back({{"index", shard.shard_index()},
                                   {"lost_members", make_servers(shard.lost_members())},
+                                  {"lost_sources", make_servers(shard.lost_sources())},
                                   {"remaining_members", make_servers(shard.remaining_members())},
                                   {"may_lack_writes", shard.may_lack_writes()},
                                   {"may_lack_known_writes", shard.may_lack_known_writes()}});
@@ -48,10 +49,13 @@ Json make_json(const proto::RecoveryPlan& plan) {
                 {"lost_servers", make_servers(plan.lost_servers())},
                 {"directory", plan.has_directory() ? make_group(plan.directory()) : Json()},
                 {"pools", Json::array()},
+                {"affected_pools", Json::array()},
+                {"may_lose_unknown_pools", plan.may_lose_unknown_pools()},
                 {"blocked", Json::array()},
                 {"silent_servers", make_servers(plan.silent_servers())},
                 {"warnings", list_plan_warnings(plan)}};
   for (const proto::PoolRecovery& pool : plan.pools()) document["pools"].push_back(make_pool(pool));
+  for (const proto::PoolRecovery& pool : plan.affected_pools()) document["affected_pools"].push_back(make_pool(pool));
   for (const proto::BlockedRecovery& blocked : plan.blocked()) {
     document["blocked"].push_back(
         {{"pool", blocked.pool_name().empty() ? Json() : Json(blocked.pool_name())},

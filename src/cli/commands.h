@@ -21,8 +21,7 @@ CommandGroup make_key_commands();
 CommandGroup make_secret_commands();
 
 // Part of the last log line of a `server run` that exits because of `server remove`.
-inline constexpr std::string_view kRemovalExitMessage =
-    "was removed from the cluster; to add it as a new server, erase its --data-dir and any --device";
+inline constexpr std::string_view kRemovalExitMessage = "was removed from the cluster; ";
 
 Command make_server_run_command();
 Command make_gateway_run_command();

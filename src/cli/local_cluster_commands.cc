@@ -22,7 +22,7 @@ using NameSet = std::set<std::string>;
 // Adds the servers that have exited because of `server remove` to `removed_names`. Any other exit is an error.
 Status collect_exits(DaemonSet& daemons, NameSet& removed_names) {
   while (const std::optional<DaemonSet::Exit> exit = daemons.reap_exited_daemon()) {
-    if (!exit->last_log_line.ends_with(kRemovalExitMessage)) {
+    if (exit->last_log_line.find(kRemovalExitMessage) == std::string::npos) {
       return absl::InternalError(
           fmt::format("{} exited; {} ends with:\n{}", exit->name, exit->log_path.string(), exit->last_log_line));
     }

@@ -10,6 +10,7 @@
 #include "base/server_ref.h"
 #include "cli/commands.h"
 #include "cli/session.h"
+#include "pool/state/retention.h"
 
 namespace fedpool::cli {
 namespace {
@@ -43,19 +44,31 @@ void print_group(const GroupRecovery& group) {
   print_line("    Remaining voters: {}", format_servers(group.remaining_voters()));
 }
 
-void print_pool(const proto::PoolRecovery& pool) {
-  print_line("Pool {}", pool.name());
+void print_losses(const proto::PoolRecovery& pool) {
   if (pool.has_group()) print_group(pool.group());
   for (const proto::ShardRecovery& shard : pool.shards()) {
     print_line("  Shard {}{}", shard.shard_index(), describe_loss(shard));
     print_line("    Lost members: {}", format_servers(shard.lost_members()));
+    if (!shard.lost_sources().empty())
+      print_line("    Lost, and may have the only intact copy of corrupt blocks: {}",
+                 format_servers(shard.lost_sources()));
     print_line("    Remaining members: {}", format_servers(shard.remaining_members()));
   }
+}
+
+std::string format_volume(const proto::VolumeStatus& volume) {
+  const std::string size = format_size(volume.size_bytes());
+  if (!volume.has_retention()) return fmt::format("{} ({})", volume.name(), size);
+  return fmt::format("{} ({}, DELETED and retained for about {})", volume.name(), size,
+                     pool::format_retention(volume.retention().remaining_ms()));
+}
+
+void print_pool(const proto::PoolRecovery& pool) {
+  print_line("Pool {}", pool.name());
+  print_losses(pool);
   if (!pool.has_target()) return;
   print_text("  Target afterwards: " + format_text(pool.target()));
-  print_line("  Volumes afterwards: {}", format_list(pool.volumes(), [](const proto::VolumeStatus& volume) {
-               return fmt::format("{} ({})", volume.name(), format_size(volume.size_bytes()));
-             }));
+  print_line("  Volumes afterwards: {}", format_list(pool.volumes(), format_volume));
   print_line("  Credentials afterwards: {}", format_list(pool.credential_identities(), get_identity_label));
 }
 
@@ -66,6 +79,12 @@ void print_plan(const proto::RecoveryPlan& plan) {
     print_group(plan.directory());
   }
   std::ranges::for_each(plan.pools(), print_pool);
+  for (const proto::PoolRecovery& pool : plan.affected_pools()) {
+    print_line("Pool {} is not recovered, but ALSO LOSES THESE SERVERS FOR GOOD. It then needs this recovery:",
+               pool.name());
+    print_losses(pool);
+    if (!pool.has_group() && pool.shards().empty()) print_line("  Unknown, because its servers have not answered");
+  }
   for (const proto::BlockedRecovery& blocked : plan.blocked()) {
     print_line("{} is left out, because these servers do not answer: {}",
                blocked.pool_name().empty() ? "The directory" : "Pool " + blocked.pool_name(),
@@ -104,23 +123,22 @@ Task<Status> recover_cluster(Session session) {
 }  // namespace
 
 Command make_cluster_recover_command() {
-  return {.name = "recover",
-          .summary = "Continue from a minority, without removed servers that are gone for good",
-          .details =
-              "Prints a plan for the shards, pools and directory that cannot continue without removed servers or old "
-              "disks, and changes nothing. With --confirm, it fences those servers and rebuilds from all others. This "
-              "cannot be undone. Repeat the command if it is interrupted. Exits 1 if a silent server that is not "
-              "removed keeps something out of the plan.",
-          .example = "--confirm 5d0c81f37a9be246",
-          .parameters = {{.name = "--pool",
-                          .type = ValueType::kName,
-                          .help = "Limit the plan to this pool and the directory"},
-                         {.name = "--confirm",
-                          .type = ValueType::kName,
-                          .help = "Execute the plan with this ID",
-                          .value_name = "PLAN_ID"},
-                         make_json_parameter()},
-          .run = run_in_session<recover_cluster>};
+  return {
+      .name = "recover",
+      .summary = "Continue from a minority, without removed servers that are gone for good",
+      .details =
+          "Prints a plan for the shards, pools and directory that cannot continue without removed servers or old "
+          "disks, and changes nothing. With --confirm, it fences those servers and rebuilds from all others. This "
+          "cannot be undone. Repeat the command if it is interrupted. Exits 1 if a silent server that is not "
+          "removed keeps something out of the plan.",
+      .example = "--confirm 5d0c81f37a9be246",
+      .parameters = {{.name = "--pool", .type = ValueType::kName, .help = "Recover only this pool and the directory"},
+                     {.name = "--confirm",
+                      .type = ValueType::kName,
+                      .help = "Execute the plan with this ID",
+                      .value_name = "PLAN_ID"},
+                     make_json_parameter()},
+      .run = run_in_session<recover_cluster>};
 }
 
 }  // namespace fedpool::cli

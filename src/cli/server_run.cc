@@ -50,9 +50,11 @@ Duration get_reboot_time(const Arguments& arguments) {
 }
 
 Task<> follow_slowdown_file(Runtime& runtime, EmulatedDevice& device, DeviceProfile profile, std::string path) {
-  for (;; co_await sleep_for(runtime, kSlowdownPollInterval)) {
+  for (int previous_factor = 1;; co_await sleep_for(runtime, kSlowdownPollInterval)) {
     const int factor = std::clamp<uint64_t>(parse_count(read_small_file(path).value_or("")).value_or(1), 1, 100'000);
     device.set_profile({profile.iops / factor, profile.bandwidth_bytes_per_second / factor, profile.latency * factor});
+    // The backlog of an emulated stall would take hours.
+    if (std::exchange(previous_factor, factor) > factor) device.clear_queue();
   }
 }
 
@@ -81,7 +83,10 @@ Task<Status> serve_until_stopped(LinuxRuntime& runtime, Device& device, server::
   });
   scope.spawn([&]() -> Task<> {
     co_await (*server)->wait_for_removal();
-    request_stop(absl::InvalidArgumentError(fmt::format("server {} {}", options.name, kRemovalExitMessage)));
+    const char* advice = (*server)->get_ledger().get_grants().empty()
+                             ? "to add it as a new server, erase its --data-dir and any --device"
+                             : "its disk still has data, so keep it until every pool is healthy and checked";
+    request_stop(absl::InvalidArgumentError(fmt::format("server {} {}{}", options.name, kRemovalExitMessage, advice)));
   });
   scope.spawn([&]() -> Task<> {
     co_await address.wait_for_change(runtime);

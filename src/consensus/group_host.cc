@@ -77,7 +77,7 @@ class Host final : public GroupHost, private ReplicaOwner {
     std::vector<proto::GroupReplicaState> states;
     for (const auto& [group_id, replica] : replicas_) {
       const RaftNode& node = replica->get_node();
-      if (!replica->has_state_machine() || !node.may_campaign()) continue;
+      if (!replica->has_state_machine() || !node.may_campaign() || node.is_dismissed()) continue;
       proto::GroupReplicaState& state = states.emplace_back();
       state.set_group_id(to_number(group_id));
       state.set_group_kind(to_number(replica->get_kind()));
@@ -125,9 +125,11 @@ class Host final : public GroupHost, private ReplicaOwner {
 
   GroupReplica& start_replica(GroupId group_id, GroupKind kind) {
     ReplicaOwner& owner = *this;
+    proto::RaftHardState initial_state;
+    *initial_state.mutable_dismissal_position() = get_tombstone(group_id).dismissal_position();
+    *initial_state.mutable_abandoned_ranges() = get_tombstone(group_id).abandoned_ranges();
     auto& replica = replicas_[group_id];
-    replica = std::make_unique<GroupReplica>(context_, owner, kind, group_id, factories_.at(kind),
-                                             get_tombstone(group_id).dismissal_position());
+    replica = std::make_unique<GroupReplica>(context_, owner, kind, group_id, factories_.at(kind), initial_state);
     replica->apply_committed_entries();
     return *replica;
   }
@@ -141,17 +143,24 @@ class Host final : public GroupHost, private ReplicaOwner {
     const GroupKind kind = replica.get_kind();
     std::vector<store::MetadataChange> deletion = replica.get_storage().encode_deletion();
     const proto::RaftPosition dismissal_position = replica.get_node().get_dismissal_position();
+    const AbandonedRanges abandoned_ranges = replica.get_node().get_abandoned_ranges();
+    const bool is_log_abandoned = is_abandoned(abandoned_ranges, replica.get_node().get_log().get_last_position());
     replicas_.extract(group_id);
     stopping_groups_.insert(group_id);
     if (reason == StopReason::kStorageFailed) {
       tasks_.spawn(restart_replica(group_id, kind));
       return;
     }
-    if (reason == StopReason::kDestroyed ||
+    if (is_log_abandoned) {
+      log_warning("group {:016x}: `cluster recover` has rebuilt it without the log of this server, which is discarded",
+                  to_number(group_id));
+    }
+    if (reason == StopReason::kDestroyed || is_log_abandoned ||
         to_position(dismissal_position) > to_position(get_tombstone(group_id).dismissal_position())) {
       Tombstone& tombstone = add_tombstone(group_id);
       tombstone.set_is_destroyed(reason == StopReason::kDestroyed);
       *tombstone.mutable_dismissal_position() = dismissal_position;
+      *tombstone.mutable_abandoned_ranges() = abandoned_ranges;
       deletion.push_back({std::string(kTombstonesKey), tombstones_.SerializeAsString()});
     }
     tasks_.spawn(delete_replica_state(group_id, std::move(deletion)));

@@ -28,7 +28,7 @@ Status make_not_leader_error() { return absl::UnavailableError("this server is n
 }  // namespace
 
 GroupReplica::GroupReplica(const HostContext& context, ReplicaOwner& owner, GroupKind kind, GroupId group_id,
-                           const StateMachineFactory& factory, const proto::RaftPosition& dismissal_position)
+                           const StateMachineFactory& factory, const proto::RaftHardState& initial_state)
     : context_(context),
       owner_(owner),
       kind_(kind),
@@ -42,8 +42,8 @@ GroupReplica::GroupReplica(const HostContext& context, ReplicaOwner& owner, Grou
                iteration_timer_.post();
              }),
       storage_(context.metadata, kind, group_id),
-      node_(context.monitor.get_local_state().server, context.disk_evidence, storage_.load_state(dismissal_position),
-            peers_, context.runtime.get_random(), context.runtime.get_time()),
+      node_(context.monitor.get_local_state().server, context.disk_evidence, storage_.load_state(initial_state), peers_,
+            context.runtime.get_random(), context.runtime.get_time()),
       durable_commit_index_(node_.get_commit_index()) {
   iteration_timer_.post();
 }

@@ -40,7 +40,7 @@ class GroupReplica final : public Group {
  public:
   // Resumes from the stored state, if there is one.
   GroupReplica(const HostContext& context, ReplicaOwner& owner, GroupKind kind, GroupId group_id,
-               const StateMachineFactory& factory, const proto::RaftPosition& dismissal_position);
+               const StateMachineFactory& factory, const proto::RaftHardState& initial_state);
   ~GroupReplica() override;
 
   // Creates the state machine, unless the replica is empty, and applies the entries known to be committed.

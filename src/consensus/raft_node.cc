@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/test_hooks.h"
+#include "consensus/rebuild_term.h"
 #include "consensus/session_vector.h"
 
 namespace fedpool::consensus {
@@ -20,8 +21,6 @@ constexpr uint32_t kMaxReportAttemptCount = 6;
 constexpr Duration kMinContactTimeout = 1s;
 // Covers a replica that has stopped on a responsive server.
 constexpr Duration kMaxContactTimeout = 12s;
-// Lifts a rebuilt group above the terms that its lost majority may have reached.
-constexpr uint64_t kRebuildTermIncrement = uint64_t{1} << 20;
 // Reached only while the disk is stalled. The oldest message is then dropped.
 constexpr size_t kMaxQueuedMessageCount = 256;
 
@@ -60,6 +59,8 @@ void RaftNode::bootstrap_group(std::string state, Bootstrap bootstrap) {
   log_.install_snapshot(std::move(snapshot));
   hard_state_.set_commit_index(bootstrap.first_position);
   set_term(bootstrap.first_position - 1);
+  if (bootstrap.first_position > 1)
+    add_abandoned_range(*hard_state_.mutable_abandoned_ranges(), {}, bootstrap.first_position);
   finish_recovery();
   start_campaign(Role::kCandidate);
 }
@@ -67,7 +68,7 @@ void RaftNode::bootstrap_group(std::string state, Bootstrap bootstrap) {
 void RaftNode::handle_message(const Message& message, TimePoint now) {
   now_ = now;
   const ServerId sender_id = get_server_id(message.sender());
-  if (sender_id == local_id_ || is_dismissed_) return;
+  if (sender_id == local_id_ || is_dismissed_ || !merge_abandoned_ranges(message)) return;
   const bool is_current = merge_sessions(message);
   if (is_current && message.term() > get_term()) {
     set_term(message.term());
@@ -148,6 +149,42 @@ void RaftNode::start_session(uint64_t previous_number) {
   ++search_invalidation_count_;
   recovery_.emplace(local_id_, detector_);
   become_follower();
+}
+
+// Returns false if a rebuild has abandoned the log of the sender, or the local one. The two then share no term.
+bool RaftNode::merge_abandoned_ranges(const Message& message) {
+  if (FEDPOOL_PLANTED_BUG("consensus.forget_abandoned_ranges")) return true;
+  // A sender that knows the range has an abandoned dismissal position at most.
+  const LogPosition position = to_position(message.position());
+  if (!message.is_log_empty() && is_abandoned(get_abandoned_ranges(), position) &&
+      !is_abandoned(message.abandoned_ranges(), position)) {
+    send_abandoned_ranges(message.sender());
+    return false;
+  }
+  bool is_changed = false;
+  for (const proto::AbandonedRange& range : message.abandoned_ranges()) {
+    is_changed |= add_abandoned_range(*hard_state_.mutable_abandoned_ranges(), to_position(range.last_retained()),
+                                      range.rebuild_term());
+  }
+  is_hard_state_changed_ |= is_changed;
+  if (!is_changed || !is_abandoned(get_abandoned_ranges(), log_.get_last_position())) return true;
+  FEDPOOL_COVER("consensus.abandoned_replica_dismissed");
+  proto::RaftConfig config = log_.get_config();
+  config.mutable_next_voters()->Add(requested_voters_.begin(), requested_voters_.end());
+  for (const proto::ServerRef& voter : list_voters(config)) {
+    if (get_server_id(voter) != local_id_) send_abandoned_ranges(voter);
+  }
+  become_follower();
+  dismiss_replica(get_commit_position());
+  return false;
+}
+
+// Without sessions, the message has no other effect.
+void RaftNode::send_abandoned_ranges(const proto::ServerRef& recipient) {
+  Message& message = send_message(recipient);
+  message.clear_sessions();
+  message.clear_term();
+  message.clear_position();
 }
 
 // Returns whether `message` belongs to the latest sessions of both its sender and this replica.
@@ -363,6 +400,9 @@ void RaftNode::start_campaign(Role role) {
   if (role == Role::kCandidate) {
     set_term(get_term() + (has_lost_majority() ? kRebuildTermIncrement : 1));
     hard_state_.set_voted_for(to_number(local_id_));
+    // No message may have the new term without the range, or an abandoned replica could adopt that term.
+    if (has_lost_majority())
+      add_abandoned_range(*hard_state_.mutable_abandoned_ranges(), log_.get_last_position(), get_term());
   }
   for (const proto::ServerRef& voter : list_voters(log_.get_config())) {
     if (get_server_id(voter) == local_id_) continue;
@@ -452,6 +492,11 @@ void RaftNode::handle_append(const Message& message) {
   peer_dismissal_positions_.clear();
 
   const uint64_t previous_index = append.previous_index();
+  // A rebuild may have retained an uncommitted entry in place of one that this replica has committed.
+  if (!get_abandoned_ranges().empty() && log_.get_snapshot().index() <= previous_index &&
+      previous_index <= get_commit_index() && log_.get_term(previous_index) != append.previous_term()) {
+    return dismiss_replica(get_commit_position());
+  }
   bool is_accepted = previous_index <= get_commit_index() || (previous_index <= log_.get_last_index() &&
                                                               log_.get_term(previous_index) == append.previous_term());
   if (!is_accepted && append.snapshot().index() == previous_index) {
@@ -505,6 +550,7 @@ Message& RaftNode::send_message(const proto::ServerRef& recipient) {
   message.set_awaits_confirmation(awaits_confirmation());
   message.set_is_learner(!may_campaign());
   *message.mutable_sessions() = hard_state_.sessions();
+  *message.mutable_abandoned_ranges() = get_abandoned_ranges();
   return message;
 }
 

@@ -8,6 +8,7 @@
 #include "base/disk_evidence.h"
 #include "base/random.h"
 #include "base/units.h"
+#include "consensus/abandoned_ranges.h"
 #include "consensus/group_id.h"
 #include "consensus/log_summary.h"
 #include "consensus/raft_recovery.h"
@@ -77,10 +78,11 @@ class RaftNode {
   [[nodiscard]] bool has_responsive_majority() const;
   // The commit index in the latest append that this replica has received.
   [[nodiscard]] uint64_t get_leader_commit_index() const { return leader_commit_index_; }
-  // The group no longer needs this replica. The caller should delete it, and pass get_dismissal_position() in the hard
-  // state of any later replica of the group on this server.
+  // The group no longer needs this replica. The caller should delete it, and pass get_dismissal_position() and
+  // get_abandoned_ranges() in the hard state of any later replica of the group on this server.
   [[nodiscard]] bool is_dismissed() const { return is_dismissed_; }
   [[nodiscard]] const proto::RaftPosition& get_dismissal_position() const { return hard_state_.dismissal_position(); }
+  [[nodiscard]] const AbandonedRanges& get_abandoned_ranges() const { return hard_state_.abandoned_ranges(); }
   [[nodiscard]] uint64_t get_term() const { return hard_state_.term(); }
   [[nodiscard]] uint64_t get_commit_index() const { return hard_state_.commit_index(); }
   [[nodiscard]] const std::optional<proto::ServerRef>& get_leader() const { return leader_; }
@@ -129,6 +131,8 @@ class RaftNode {
 
   // raft_node.cc: sessions, elections and following.
   void start_session(uint64_t previous_number);
+  bool merge_abandoned_ranges(const proto::RaftMessage& message);
+  void send_abandoned_ranges(const proto::ServerRef& recipient);
   bool merge_sessions(const proto::RaftMessage& message);
   void forget_session(ServerId server_id);
   void maybe_finish_recovery();

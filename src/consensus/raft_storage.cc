@@ -31,9 +31,8 @@ std::vector<GroupId> RaftStorage::list_groups(const store::MetadataStore& metada
   return group_ids;
 }
 
-DurableRaftState RaftStorage::load_state(const proto::RaftPosition& dismissal_position) {
-  DurableRaftState state;
-  *state.hard_state.mutable_dismissal_position() = dismissal_position;
+DurableRaftState RaftStorage::load_state(proto::RaftHardState initial_state) {
+  DurableRaftState state{.hard_state = std::move(initial_state)};
   if (const auto value = metadata_.get_metadata(state_key_)) parse_value(state_key_, *value, state.hard_state);
   for (const auto& [key, value] : metadata_.list_metadata(log_key_)) {
     if (key == log_key_) {

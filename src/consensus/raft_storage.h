@@ -19,8 +19,8 @@ class RaftStorage {
 
   static std::vector<GroupId> list_groups(const store::MetadataStore& metadata, GroupKind kind);
 
-  // Returns a state with only `dismissal_position` if none is stored. No write of this replica may be in progress.
-  DurableRaftState load_state(const proto::RaftPosition& dismissal_position);
+  // Returns only `initial_state` if none is stored. No write of this replica may be in progress.
+  DurableRaftState load_state(proto::RaftHardState initial_state);
   // Both return changes that the caller must commit, in order. If a commit fails, discard this object.
   std::vector<store::MetadataChange> encode_output(const RaftOutput& output);
   [[nodiscard]] std::vector<store::MetadataChange> encode_deletion() const;

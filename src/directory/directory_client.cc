@@ -472,6 +472,8 @@ Task<Result<proto::PoolRef>> DirectoryClient::find_pool_by_id(PoolId pool_id, bo
   request.set_was_registered(was_registered);
   request.set_pool_id(to_number(pool_id));
   const auto response = co_await implementation_->call_leader(request, kLeaderTimeout);
+  // Callers delete data on kNotFound, so only a response may lead to that code.
+  if (absl::IsNotFound(response.status())) co_return absl::UnavailableError(get_message(response.status()));
   FEDPOOL_CO_RETURN_IF_ERROR(response.status());
   if (response->has_pool()) co_return response->pool();
   if (response->is_deleted()) co_return absl::NotFoundError(fmt::format("pool {:016x} was deleted", request.pool_id()));

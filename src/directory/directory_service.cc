@@ -7,6 +7,7 @@
 #include "base/name_list.h"
 #include "base/server_ref.h"
 #include "base/task_scope.h"
+#include "consensus/rebuild_term.h"
 #include "directory/cluster_record.h"
 #include "directory/directory_state.h"
 #include "directory/name_scan.h"
@@ -20,11 +21,16 @@ constexpr Duration kReservationDuration = 6s;
 // Much shorter, so that the directory exists before the reservations of the other servers end.
 constexpr Duration kMaxCreationDelay = 2s;
 constexpr Duration kOrphanCheckInterval = 20s;
+constexpr Duration kRebuildCheckInterval = 1s;
 constexpr size_t kReservedPeerCount = 8;
 // Leaves room for deletions and for the voters' other metadata.
 constexpr uint64_t kReservedMetadataBytes = 64 * kKiB;
 constexpr size_t kMaxListedNameCount = 8;
 constexpr std::string_view kFounderKeyPrefix = "directory/founder/";
+
+uint64_t get_directory_term(const proto::ClusterRecord& record) {
+  return (record.version() & ((uint64_t{1} << kGenerationShift) - 1)) >> kTermShift;
+}
 
 class DirectoryReplica final : public consensus::StateMachine {
  public:
@@ -50,8 +56,8 @@ class DirectoryReplica final : public consensus::StateMachine {
     new_history_id_ = 0;
     publish_voters();
     if (may_lack_pools()) start_name_scan();
-    leader_tasks_.emplace().spawn(
-        follow_server_versions(runtime_, endpoint_, membership_, group_.get_local_server().address()));
+    leader_tasks_.emplace().spawn(probe_rebuilt_group());
+    leader_tasks_->spawn(follow_server_versions(runtime_, endpoint_, membership_, group_.get_local_server().address()));
   }
   void stop_leading() override {
     name_scan_.reset();
@@ -141,6 +147,16 @@ class DirectoryReplica final : public consensus::StateMachine {
       } else if (!group_.get_leader()) {
         group_.probe_servers(co_await find_published_voters());
       }
+    }
+  }
+
+  // A recovery may have abandoned this group, which learns that from any voter of the rebuilt one.
+  Task<> probe_rebuilt_group() {
+    while (true) {
+      co_await sleep_for(runtime_, kRebuildCheckInterval);
+      const proto::ClusterRecord& record = membership_.get_cluster_record();
+      if (consensus::precedes_rebuild(group_.get_term(), get_directory_term(record)))
+        group_.probe_servers({record.directory_voters().begin(), record.directory_voters().end()});
     }
   }
 

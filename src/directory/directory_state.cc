@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "consensus/rebuild_term.h"
+
 namespace fedpool::directory {
 namespace {
 
@@ -102,6 +104,8 @@ Status DirectoryState::register_pool(const proto::RegisterPoolRequest& request) 
   if (registration.pool().pool_id() != to_number(pool_id)) {
     return absl::AlreadyExistsError(fmt::format("pool '{}' already exists", name));
   }
+  if (consensus::precedes_rebuild(request.revision(), registration.revision()))
+    return absl::AbortedError(fmt::format("pool '{}' was rebuilt since term={}", name, request.revision()));
   if (request.revision() >= registration.revision()) registration = request;
   names_by_id_.emplace(pool_id, name);
   return absl::OkStatus();

@@ -8,6 +8,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "consensus/rebuild_term.h"
 #include "market/iops_rounding.h"
 #include "shaper/write_cost.h"
 
@@ -194,6 +195,12 @@ Task<Status> Ledger::release_grants(proto::ReleaseRequest request) {
   std::vector<proto::Grant> released_grants;
   {
     const auto lock = co_await mutex_.lock();
+    // A release of a deposed manager is committed, unless a rebuild has abandoned that manager's log.
+    const auto latest = stamps_.find(pool_id);
+    if (request.has_stamp() && latest != stamps_.end() &&
+        consensus::precedes_rebuild(request.stamp().term(), latest->second.stamp.term())) {
+      co_return absl::AbortedError(fmt::format("the pool was rebuilt since term={}", request.stamp().term()));
+    }
     Changes changes;
     raise_stamp(pool_id, request.stamp(), changes);
     // A full metadata store must not prevent a release. The stamp then holds until a restart.

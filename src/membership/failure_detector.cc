@@ -150,6 +150,8 @@ void FailureDetector::send_ack(const GossipDatagram& request) {
   ack.set_is_sample(request.is_sample());
   if (request.has_requester()) *ack.mutable_requester() = request.requester();
   const ServerRecord& peer = request.state().sender();
+  if (view_.get_cluster().get_removed_servers().get_state(get_server_id(peer)) == RemovalState::kFenced)
+    ack.set_fenced_server_id(peer.server().server_id());
   const ServerRecord* known = view_.find_record(get_server_id(peer));
   const bool needs_refutation = known != nullptr && (!is_alive(*known) || known->incarnation() != peer.incarnation());
   sender_.send_datagram(peer.server(), std::move(ack), needs_refutation ? known : nullptr);
@@ -157,6 +159,8 @@ void FailureDetector::send_ack(const GossipDatagram& request) {
 
 void FailureDetector::handle_ack(const GossipDatagram& ack) {
   const ServerRecord& peer = ack.state().sender();
+  if (ServerId{ack.fenced_server_id()} == view_.get_own_id())
+    view_.remove_server(view_.get_own_id(), RemovalState::kFenced);
   if (is_valid_server(ack.requester())) {
     GossipDatagram forwarded;
     forwarded.set_kind(GossipDatagram::ACK);

@@ -10,6 +10,7 @@
 #include "membership/view_storage.h"
 #include "rpc/datagram_authentication.h"
 #include "rpc/hedged_call.h"
+#include "runtime/condition.h"
 
 namespace fedpool::membership {
 namespace {
@@ -107,6 +108,9 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   bool is_fenced(ServerId server_id) const override {
     return view_.get_cluster().get_removed_servers().get_state(server_id) == RemovalState::kFenced;
   }
+  Task<> wait_for_own_fence() override {
+    while (!is_fenced(view_.get_own_id())) co_await cluster_changed_.wait();
+  }
   std::vector<ServerId> list_unfenced_removals() const override {
     return view_.get_cluster().get_removed_servers().list_unfenced_ids();
   }
@@ -152,6 +156,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     endpoint_.raise_cluster_protocol_version(get_cluster_record().protocol_version());
     storage_.schedule_cluster_save();
     sender_.spread_header();
+    cluster_changed_.notify_all();
   }
 
   void run_period() {
@@ -194,6 +199,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   rpc::ClusterSecret secret_;
   Throttle refusal_log_{60s};
   uint64_t period_count_ = 0;
+  Condition cluster_changed_{runtime_};
   FleetView view_;
   GossipSender sender_;
   FailureDetector detector_;

@@ -70,6 +70,8 @@ class Membership {
   // Whether a confirmed `cluster recover` has given the server up, so that it counts as stopped for good. Implies
   // is_removed().
   [[nodiscard]] virtual bool is_fenced(ServerId server_id) const = 0;
+  // Returns once this server knows that it is fenced itself. Each answer to measure_round_trip() tells it that.
+  virtual Task<> wait_for_own_fence() { co_return; }
   // Returns the servers that are removed and not fenced. Gossip keeps only their identifiers.
   [[nodiscard]] virtual std::vector<ServerId> list_unfenced_removals() const = 0;
   // Fails with kFailedPrecondition unless all of `server_ids` are fenced.

@@ -99,6 +99,8 @@ class ReplicaHost {
   virtual void set_snapshot_allowance(GrantId /*grant_id*/, uint64_t /*allowance_bytes*/) {}
   // Stops serving the grant at once, and returns when its data is durably deleted. Free the grant in the ledger after.
   virtual Task<> remove_replica(GrantId grant_id) = 0;
+  // While set, every data frame fails, and the other requests of gateways and peers wait.
+  virtual void set_suspended(bool is_suspended) = 0;
   // Delivers a committed config to the local members that it names. An older config is ignored.
   virtual void apply_config(const proto::ShardConfig& config) = 0;
   // Deletes, and refuses I/O to, the deleted `volumes` while the pool has a replica here. Call it again after each

@@ -118,6 +118,11 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     context_.space.remove_grant(grant_id);
   }
 
+  void set_suspended(bool is_suspended) override {
+    is_suspended_ = is_suspended;
+    suspension_changed_.notify_all();
+  }
+
   void apply_config(const proto::ShardConfig& config) override {
     const auto pool = pools_.find(PoolId{config.pool_id()});
     if (pool == pools_.end()) return;
@@ -173,6 +178,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   void serve_method(Task<Result<Response>> (*handler)(Member&, Request, Link...)) {
     registrations_.push_back(
         context_.endpoint.serve<Request>([this, handler](Request request, rpc::LinkPtr link) -> Task<Result<Response>> {
+          while (is_suspended_) co_await suspension_changed_.wait();
           const MemberPtr member = find_member(get_grant_id(request));
           if (!member) co_return make_inactive_error(get_grant_id(request));
           if constexpr (sizeof...(Link) == 0) {
@@ -190,7 +196,7 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
     }
     if ((request->header.flags & RequestHeader::kPolled) != 0) context_.runtime.record_polled_request();
     const bool is_ping = request->header.type == FrameType::kPing;
-    MemberPtr member = is_ping ? nullptr : find_member(request->header.grant_id);
+    MemberPtr member = is_ping || is_suspended_ ? nullptr : find_member(request->header.grant_id);
     if (member) return tasks_.spawn(serve_frame(std::move(member), link, *std::move(request)));
     send_reply(*link, {.status = is_ping ? ReplyStatus::kOk : ReplyStatus::kUnavailable,
                        .request_id = request->header.request_id});
@@ -208,6 +214,8 @@ class ReplicaService final : public ReplicaHost, private rpc::FrameHandler {
   }
 
   MemberContext context_;
+  bool is_suspended_ = false;
+  Condition suspension_changed_{context_.runtime};
   std::map<GrantId, Entry> entries_;
   std::map<PoolId, PoolEntry> pools_;
   // An index of entries_ with fewer cache misses per frame. Never iterated, because its order differs between runs.

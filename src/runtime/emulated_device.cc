@@ -1,7 +1,5 @@
 #include "runtime/emulated_device.h"
 
-#include "runtime/condition.h"
-
 namespace fedpool {
 
 template <typename Value>
@@ -13,7 +11,7 @@ Task<Value> EmulatedDevice::run_request(uint64_t byte_count, Task<Value> operati
 
   // The backing operation overlaps the emulated queueing time, which hides the latency of the host's disk.
   Value result = co_await operation;
-  if (scheduler_.get_time() < completion_time) co_await sleep_until(scheduler_, completion_time);
+  if (scheduler_.get_time() < completion_time) co_await queue_cleared_.wait_until(completion_time);
   co_return result;
 }
 

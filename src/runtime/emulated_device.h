@@ -1,7 +1,7 @@
 #pragma once
 
+#include "runtime/condition.h"
 #include "runtime/device.h"
-#include "runtime/scheduler.h"
 
 namespace fedpool {
 
@@ -18,6 +18,11 @@ class EmulatedDevice final : public Device {
 
   // Applies to later requests.
   void set_profile(DeviceProfile profile) { profile_ = profile; }
+  // Lets the earlier requests complete without further delay.
+  void clear_queue() {
+    busy_until_ = TimePoint::min();
+    queue_cleared_.notify_all();
+  }
 
   [[nodiscard]] uint64_t get_size_bytes() const override { return backing_device_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, size_t length) override;
@@ -32,6 +37,7 @@ class EmulatedDevice final : public Device {
   Device& backing_device_;
   DeviceProfile profile_;
   TimePoint busy_until_ = TimePoint::min();
+  Condition queue_cleared_{scheduler_};
 };
 
 }  // namespace fedpool

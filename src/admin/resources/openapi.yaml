@@ -1094,10 +1094,11 @@ components:
         remaining_voters: {$ref: "#/components/schemas/ServerRefs"}
     ShardRecovery:
       type: object
-      required: [index, lost_members, remaining_members, may_lack_writes, may_lack_known_writes]
+      required: [index, lost_members, lost_sources, remaining_members, may_lack_writes, may_lack_known_writes]
       properties:
         index: {type: integer}
         lost_members: {$ref: "#/components/schemas/ServerRefs"}
+        lost_sources: {$ref: "#/components/schemas/ServerRefs"}
         remaining_members: {$ref: "#/components/schemas/ServerRefs"}
         may_lack_writes: {type: boolean, description: The remaining members may lack acknowledged writes.}
         may_lack_known_writes: {type: boolean, description: They may even if they have missed no move and no lower copy count.}
@@ -1121,12 +1122,17 @@ components:
         servers: {$ref: "#/components/schemas/Strings"}
     RecoveryPlan:
       type: object
-      required: [plan_id, lost_servers, directory, pools, blocked, silent_servers, warnings]
+      required: [plan_id, lost_servers, directory, pools, affected_pools, may_lose_unknown_pools, blocked, silent_servers, warnings]
       properties:
         plan_id: {type: string, nullable: true, description: Null if there is nothing to execute.}
         lost_servers: {$ref: "#/components/schemas/ServerRefs"}
         directory: {$ref: "#/components/schemas/GroupRecovery"}
         pools: {type: array, items: {$ref: "#/components/schemas/PoolRecovery"}}
+        affected_pools:
+          type: array
+          description: Those that the plan leaves out, although they need a server that it fences.
+          items: {$ref: "#/components/schemas/PoolRecovery"}
+        may_lose_unknown_pools: {type: boolean, description: The lost servers may hold pools that no other server knows.}
         blocked: {type: array, items: {$ref: "#/components/schemas/BlockedRecovery"}}
         silent_servers: {$ref: "#/components/schemas/ServerRefs"}
         warnings: {$ref: "#/components/schemas/Strings"}

@@ -47,6 +47,8 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   for (const PoolId pool_id : layout_store_.list_pools()) {
     if (!pools_.contains(pool_id)) layout_store_.erase_pool(pool_id);
   }
+  if (!pools_.empty()) tasks_.spawn(check_own_fence());
+  tasks_.spawn(suspend_when_fenced());
   publish_drain();
   rebalancer_.check_reserve();
   if (is_newly_formatted) rebalancer_.handle_arrival();
@@ -55,6 +57,40 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
                          proto::SetDrainRequest, proto::GetDrainStatusRequest>(
           context_.server.endpoint, [this](auto request) { return handle_request(std::move(request)); });
   return absl::OkStatus();
+}
+
+// A recovery may have fenced this server while it was stopped. A gateway that has missed the recovery would then resume
+// its members under their former configs. Only a peer can tell, but a server must also serve if none answers.
+Task<> MemberAgent::check_own_fence() {
+  constexpr size_t kPeerCount = 8;
+  constexpr Duration kTimeout = 500ms;
+  const ServerContext& server = context_.server;
+  context_.replica_host.set_suspended(true);
+  std::vector<proto::ServerRef> peers;
+  for (const proto::ServerRecord& record : server.membership.list_known_servers()) peers.push_back(record.server());
+  // The known servers become durable only after some seconds.
+  const proto::PoolRoster roster = layout_store_.load_roster(pools_.begin()->first);
+  peers.insert(peers.end(), roster.voters().begin(), roster.voters().end());
+  std::ranges::shuffle(peers, server.runtime.get_random());
+  std::set<std::string> names{server.get_local_server().name()};
+  std::erase_if(peers, [&](const proto::ServerRef& peer) { return !names.insert(peer.name()).second; });
+  co_await run_in_parallel(server.runtime, std::min(peers.size(), kPeerCount), kPeerCount, [&](size_t index) -> Task<> {
+    co_await server.membership.measure_round_trip(peers[index], kTimeout);
+  });
+  end_fence_check();
+}
+
+void MemberAgent::end_fence_check() {
+  if (!is_fenced()) context_.replica_host.set_suspended(false);
+}
+
+Task<> MemberAgent::suspend_when_fenced() {
+  co_await context_.server.membership.wait_for_own_fence();
+  context_.replica_host.set_suspended(true);
+}
+
+bool MemberAgent::is_fenced() const {
+  return context_.server.membership.is_fenced(get_server_id(context_.server.get_local_server()));
 }
 
 market::LedgerHooks MemberAgent::make_ledger_hooks(std::function<void()> handle_ledger_change) {
@@ -152,16 +188,19 @@ Task<> MemberAgent::wait_for_removal() {
   constexpr Duration kPollInterval = 3s;
   const ServerContext& server = context_.server;
   const ServerId server_id = get_server_id(server.get_local_server());
-  // A stalled disk cannot release its grants.
+  // A stalled disk cannot delete its grants and groups. But the stall may end, so they must be needed no more.
+  const auto is_stalled_and_unused = [&] {
+    return get_disk_condition() == proto::DISK_CONDITION_STALLED && server.group_host.list_replicas().empty() &&
+           std::ranges::all_of(pools_, [](const auto& entry) { return entry.second.is_disowned(); });
+  };
   const auto is_finished = [&] {
-    return server.membership.is_fenced(server_id) ||
-           (server.membership.is_removed(server_id) &&
-            (is_empty() || is_drained() || get_disk_condition() == proto::DISK_CONDITION_STALLED));
+    return is_fenced() ||
+           (server.membership.is_removed(server_id) && (is_empty() || is_drained() || is_stalled_and_unused()));
   };
   if (!is_finished()) {
     while (!is_finished()) co_await sleep_until(server.runtime, server.runtime.get_next_tick(kPollInterval));
     // This server may be the only one that knows of the removal so far.
-    if (!server.membership.is_fenced(server_id)) co_await sleep_for(server.runtime, kPollInterval);
+    if (!is_fenced()) co_await sleep_for(server.runtime, kPollInterval);
   }
   for (const auto& [pool_id, pool] : pools_) {
     log_warning("the disk of this removed server keeps data of pool {}; check the pool's events before you erase it",
@@ -337,6 +376,7 @@ ResponseTask<proto::UpdateMemberRequest> MemberAgent::handle_request(proto::Upda
   const bool is_known =
       Incarnation{request.known_incarnation()} == context_.server.monitor.get_local_state().incarnation;
   const uint64_t base_sequence = is_known ? request.known_report_sequence() : 0;
+  end_fence_check();  // No manager calls a fenced server.
   if (request.is_abandoned()) rebalancer_.handle_abandonment();
   const auto pool = pools_.find(PoolId{request.pool_id()});
   if (pool != pools_.end()) pool->second.apply_update(std::move(request));

@@ -60,6 +60,10 @@ class MemberAgent {
   // Implements replication::LayoutRecorder.
   Task<Result<replication::VolumeAddresses>> record_layout(proto::ShardConfig config, VolumeId volume_id,
                                                            BlockRange blocks, bool is_zero);
+  Task<> check_own_fence();
+  Task<> suspend_when_fenced();
+  void end_fence_check();
+  [[nodiscard]] bool is_fenced() const;
   void admit_grant(const proto::Grant& grant);
   Task<> release_grant(proto::Grant grant);
   bool describe_grant(proto::MovableGrant& listing) const;
@@ -91,6 +95,7 @@ class MemberAgent {
   bool is_drain_requested_ = false;  // By the last of deferred_drains_.
   TaskScope deferred_drains_;        // Wait for a stalled disk.
   std::vector<rpc::Registration> registrations_;
+  TaskScope tasks_;
 };
 
 }  // namespace fedpool::pool

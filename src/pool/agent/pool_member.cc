@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/test_hooks.h"
+#include "consensus/rebuild_term.h"
 #include "pool/recovery/pool_rebuild.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/volume_layout.h"
@@ -112,6 +113,7 @@ PoolMember::PoolMember(AgentContext& context, PoolId pool_id)
 }
 
 void PoolMember::add_grant(const proto::Grant& grant) {
+  is_disowned_ = false;
   if (grant_ids_.insert(GrantId{grant.grant_id()}).second) context_.replica_host.set_volumes(pool_id_, volumes_);
   if (catalog_revision_ == 0) context_.layout_store.reserve_catalog(pool_id_, grant.catalog_bytes());
   context_.replica_host.set_snapshot_allowance(GrantId{grant.grant_id()}, grant.snapshot_bytes());
@@ -154,6 +156,7 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
     apply_catalog_changes(std::move(*changes.mutable_catalog()),
                           {deleted_ids.data(), static_cast<size_t>(deleted_ids.size())});
   }
+  record_rebuild(changes.roster().term());
   if (update.has_roster_base()) {
     context_.layout_store.save_roster_changes(pool_id_, changes.roster(), update.roster_base());
   } else if (changes.has_roster()) {
@@ -164,6 +167,15 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
     context_.replica_host.apply_config(config);
   }
   is_applying_update_ = false;
+}
+
+// Gives the ledger the term of a rebuilt group, so that it refuses the awards and releases of an abandoned manager.
+void PoolMember::record_rebuild(uint64_t term) {
+  if (!consensus::precedes_rebuild(stamped_term_, term)) return;
+  stamped_term_ = term;
+  proto::ReleaseRequest request;
+  request.mutable_stamp()->set_term(term);
+  tasks_.spawn([this, request]() -> Task<> { (co_await release_grants(request)).IgnoreError(); });
 }
 
 void PoolMember::fetch_catalog(const proto::ShardConfig& config) {
@@ -336,6 +348,7 @@ Task<Status> PoolMember::send_report(std::vector<Address> addresses, bool may_be
   } else {
     is_report_due_ = true;
   }
+  is_disowned_ = response.ok() && std::cmp_equal(response->disowned_grant_ids_size(), grant_ids_.size());
   if (!response.ok() || response->disowned_grant_ids().empty()) co_return response.status();
   FEDPOOL_COVER("pool.disowned_grant");
   context_.handle_abandonment();

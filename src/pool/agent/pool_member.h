@@ -59,6 +59,8 @@ class PoolMember {
   void schedule_report();
   // Whether the manager has answered a report with is_stopping.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
+  // Whether the manager has disowned every grant in its answer to the last report.
+  [[nodiscard]] bool is_disowned() const { return is_disowned_; }
   // Sends `request` once, if the manager is known, and ignores the outcome.
   template <typename Request>
   void notify_manager(Request request) {
@@ -83,6 +85,7 @@ class PoolMember {
   // `sign` is -1 for a volume that is deleted or replaced.
   void count_objects(const proto::VolumeLayout& volume, int sign);
   void reserve_seals(const proto::Grant& grant) const;
+  void record_rebuild(uint64_t term);
   void adopt_catalog(proto::PoolLayout catalog);
   Task<> fetch_catalog_from(proto::ServerRef server);
   Task<> run_reports();
@@ -107,6 +110,8 @@ class PoolMember {
   bool is_report_due_ = false;
   bool is_applying_update_ = false;
   bool has_announced_stop_ = false;
+  bool is_disowned_ = false;
+  uint64_t stamped_term_ = 0;
   Condition report_scheduled_;
   TaskScope catalog_calls_;
   TaskScope tasks_;

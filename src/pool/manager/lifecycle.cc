@@ -198,6 +198,14 @@ Task<> Lifecycle::maintain_registration() {
     co_await sleep_for(runtime,
                        context_.server.endpoint.get_round_trip().extend_delay(interval, rpc::kTimeoutRoundTripCount));
     registration_status_ = co_await register_pool(/*was_registered=*/true);
+    if (absl::IsNotFound(registration_status_) || absl::IsAborted(registration_status_)) {
+      const Result<proto::PoolRef> pool = co_await context_.server.directory.find_pool_by_id(
+          context_.state.get_pool_id(), /*was_registered=*/true, context_.state.get_header().registered_position());
+      // A recovery has abandoned this group, which learns that from any voter of the rebuilt one.
+      if (pool.ok()) context_.group.probe_servers({pool->voters().begin(), pool->voters().end()});
+      // Only this lookup proves a deletion.
+      registration_status_ = pool.ok() ? absl::AbortedError("the directory has a later registration") : pool.status();
+    }
     if (absl::IsNotFound(registration_status_)) {
       // The deletion was among the commits that a rebuilt group has lost.
       co_await commit_until_applied([&] { return make_deletion_command(context_.state, absl::OkStatus()); });

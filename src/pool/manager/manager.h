@@ -97,10 +97,11 @@ class Manager {
           return make_command(context_.state, request, /*can_raise_grants=*/false, get_device_iops());
         };
     }
-    // The loss of any other change is visible, but that of a revocation silently readmits a key.
-    constexpr RackRequirement kRequirement = std::is_same_v<Request, proto::RevokeCredentialRequest>
-                                                 ? RackRequirement::kCopies
-                                                 : RackRequirement::kReachableCopies;
+    // The loss of any other change is visible. These would silently readmit a key, or delete a volume later.
+    constexpr RackRequirement kRequirement =
+        std::is_same_v<Request, proto::RevokeCredentialRequest> || std::is_same_v<Request, proto::RestoreVolumeRequest>
+            ? RackRequirement::kCopies
+            : RackRequirement::kReachableCopies;
     co_return make_response<Request>(co_await change_catalog(make_change, kRequirement));
   }
 

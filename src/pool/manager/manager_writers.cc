@@ -58,8 +58,10 @@ ResponseTask<proto::ChangeWriterRequest> Manager::handle_request(proto::ChangeWr
 }
 
 ResponseTask<proto::ReleaseVolumeRequest> Manager::handle_request(proto::ReleaseVolumeRequest request) {
+  // The loss of a release would silently readmit the gateway.
   const Confirmation confirmation =
-      co_await change_catalog([&] { return make_command(context_.state, request); }, RackRequirement::kReachableCopies);
+      co_await change_catalog([&] { return make_command(context_.state, request); },
+                              request.is_cancelled() ? RackRequirement::kReachableCopies : RackRequirement::kCopies);
   const proto::VolumeLayout* volume = find_requested_volume(context_.state, request);
   if (confirmation.ok() && volume != nullptr && volume->exclusive().needs_fence() && !request.is_cancelled())
     FEDPOOL_CO_RETURN_IF_ERROR(co_await fence_volume(*volume));

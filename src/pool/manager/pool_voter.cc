@@ -23,6 +23,18 @@ std::string describe_election_remedy(const consensus::Group& group) {
   return fmt::format("{}; rebooted voters that may have an old disk: {}", kConfirmationRemedy, fmt::join(names, ", "));
 }
 
+// Whether the log has a grant, which a manager acquires only after its registration. A restarted voter has not applied
+// its latest entries, because the commit index is stored only with the next one.
+bool may_hold_grants(const consensus::Group& group, ReplicatedState state) {
+  const consensus::LogSummary summary = group.summarize_log().value_or(consensus::LogSummary());
+  for (const std::string& bytes : summary.unapplied_commands) {
+    proto::PoolCommand command;
+    if (command.ParseFromString(bytes)) state.apply_command(command).IgnoreError();
+  }
+  if (state.get_phase() != proto::PoolHeader::CREATING) return state.get_phase() == proto::PoolHeader::ACTIVE;
+  return std::ranges::any_of(state.get_shards(), [](const auto& shard) { return !shard.grants().empty(); });
+}
+
 }  // namespace
 
 PoolVoter::PoolVoter(const ServerContext& server, consensus::Group& group, Index& index)
@@ -108,8 +120,7 @@ Task<> PoolVoter::check_leaderless_group() {
 // old disk of its founder must not revive it.
 void PoolVoter::discard_if_orphaned(const Status& lookup_status) {
   // A rebuilt directory may have lost the entry of an active pool.
-  const bool is_abandoned =
-      absl::IsFailedPrecondition(lookup_status) && state_.get_phase() != proto::PoolHeader::ACTIVE;
+  const bool is_abandoned = absl::IsFailedPrecondition(lookup_status) && !may_hold_grants(group_, state_);
   if (group_.get_leader() || (!is_abandoned && !absl::IsNotFound(lookup_status))) return;
   FEDPOOL_COVER("pool.orphaned_voter_discarded");
   group_.discard_replica(absl::IsNotFound(lookup_status));

@@ -76,34 +76,63 @@ void restore_dropped_members(ShardEditor& editor) {
 
 // The acceptance ends without effect if the remaining members have every acknowledged write.
 void apply_accepted_loss(ShardEditor& editor) {
-  if (needs_loss_acceptance(ShardQuorum(editor.get_config()), editor.get_observations())) {
+  const Observations& observations = editor.get_observations();
+  // A replica whose disk is older than its grant would count as old again. update_ledgers() awards the grant first.
+  const RecordList replicas = list_replicas(editor.get_shard());
+  const auto is_reachable = [&](const auto* replica) { return observations.get_member(*replica).is_reachable(); };
+  if (observations.count_usable(replicas) == 0 && std::ranges::any_of(replicas, is_reachable)) return;
+  if (needs_loss_acceptance(ShardQuorum(editor.get_config()), observations)) {
     std::optional<proto::ShardConfig> config = replication::accept_loss(editor.get_config());
     if (!config) return;  // update_replicas() acquires a replica first.
     FEDPOOL_COVER("pool.loss_accepted");
     editor.record_event("loss_accepted", "continues with the data that remains, as the operator has decided");
     editor.set_config(*std::move(config));
     restore_dropped_members(editor);
+  } else if (needs_loss_acceptance(ShardQuorum(predict_config(editor.get_config(), observations)), observations)) {
+    return;  // admit_members() has yet to readmit a member.
   }
-  if (editor.get_shard().is_loss_accepted()) editor.clear_accepted_loss();
+  editor.clear_accepted_loss();
+}
+
+// For a shard whose plan has marked no loss. Only the disks of rebooted members are in doubt, and the recovery stands
+// for their confirmation.
+void trust_remaining_disks(ShardEditor& editor) {
+  const ShardQuorum quorum(editor.get_config());
+  if (may_lack_writes(quorum) || !needs_loss_acceptance(quorum, editor.get_observations())) return;
+  std::optional<proto::ShardConfig> config = replication::accept_loss(editor.get_config());
+  if (!config) return;
+  FEDPOOL_COVER("pool.disks_trusted");
+  editor.record_event("disks_trusted", "continues with the disks of its rebooted members, as the operator has decided");
+  editor.set_config(*std::move(config));
+  restore_dropped_members(editor);
 }
 
 }  // namespace
 
-void record_disk_states(ShardEditor& editor) {
+std::map<GrantId, ShardMember::DiskState> list_disk_changes(const proto::ShardConfig& config,
+                                                            const Observations& observations) {
   std::map<GrantId, ShardMember::DiskState> changes;
+  for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
+    for (const ShardMember& member : *members) {
+      const ShardMember::DiskState recorded = replication::get_disk_state(config, member);
+      const ShardMember::DiskState observed = observe_disk(observations, member, recorded);
+      if (observed != recorded) changes[GrantId{member.grant_id()}] = observed;
+    }
+  }
+  return changes;
+}
+
+void record_disk_states(ShardEditor& editor) {
   std::map<GrantId, bool> replacements;
   const proto::ShardConfig& config = editor.get_config();
   for (const MemberField* members : {&config.replicas(), &config.next_replicas(), &config.standbys()}) {
     for (const ShardMember& member : *members) {
-      const ShardMember::DiskState recorded = replication::get_disk_state(config, member);
-      const ShardMember::DiskState observed = observe_disk(editor.get_observations(), member, recorded);
-      if (observed != recorded) changes[GrantId{member.grant_id()}] = observed;
       const MemberView& view = editor.get_observations().members.at(get_server_id(member.server()));
       const bool is_replaced = view.peer.is_disk_lost || (member.is_replaced() && !view.is_reachable());
       if (is_replaced != member.is_replaced()) replacements[GrantId{member.grant_id()}] = is_replaced;
     }
   }
-  for (const auto& [grant_id, state] : changes) {
+  for (const auto& [grant_id, state] : list_disk_changes(config, editor.get_observations())) {
     editor.set_config(replication::record_disk_state(editor.get_config(), grant_id, state));
   }
   for (const auto& [grant_id, is_replaced] : replacements) {
@@ -112,8 +141,13 @@ void record_disk_states(ShardEditor& editor) {
 }
 
 void handle_losses(ShardEditor& editor) {
+  const bool is_listed = editor.get_config().number() == editor.get_progress().recovery_number;
   maybe_drop_removed_replicas(editor);
-  if (editor.get_shard().is_loss_accepted()) apply_accepted_loss(editor);
+  if (editor.get_shard().is_loss_accepted()) {
+    apply_accepted_loss(editor);
+  } else if (is_listed) {
+    trust_remaining_disks(editor);
+  }
 }
 
 }  // namespace fedpool::pool

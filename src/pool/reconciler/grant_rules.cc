@@ -155,7 +155,8 @@ void award_missing_grant(ShardEditor& editor, const proto::GrantRecord& record) 
     // The disk is older than the grant. An only replica would come back empty and read as zeros.
     FEDPOOL_COVER("pool.ledger_lacks_grant");
     const RecordList replicas = list_replicas(editor.get_shard());
-    if (replicas.size() == 1 && has_record(replicas, get_grant_id(record))) return;
+    if (replicas.size() == 1 && has_record(replicas, get_grant_id(record)) && !editor.get_shard().is_loss_accepted())
+      return;
   }
   LedgerSteps& steps = get_ledger_steps(editor, record);
   (is_growth ? steps.growth_awards : steps.repair_awards).push_back(record.grant());

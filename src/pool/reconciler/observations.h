@@ -81,6 +81,7 @@ struct ShardProgress {
   TimePoint move_time = TimePoint::min();       // When it last saw a move in progress.
   std::optional<TimePoint> repair_time;         // When it decided on the repair for which no grant is held yet.
   std::optional<MoveSample> first_move_sample;  // Of the move in progress.
+  uint64_t recovery_number = 0;                 // The config in which a recovery has listed the shard without a loss.
   uint64_t rollback_bytes = 0;                  // What the rollbacks in progress will add to the slots.
   uint64_t rollback_base_bytes = 0;             // The size of the slots before the first of those.
 

@@ -1,5 +1,7 @@
 #include "pool/reconciler/shard_availability.h"
 
+#include "base/test_hooks.h"
+#include "pool/reconciler/shard_rules.h"
 #include "replication/write_history.h"
 
 namespace fedpool::pool {
@@ -37,6 +39,24 @@ ShardAvailability get_shard_availability(const ShardQuorum& quorum, const Observ
 
 bool needs_loss_acceptance(const ShardQuorum& quorum, const Observations& observations) {
   return !could_recover(quorum, observations, select_survivors(quorum), ~observations.select_usable(quorum));
+}
+
+bool may_lack_writes(const ShardQuorum& quorum, MemberSet lost) {
+  return replication::WriteHistory(quorum).may_be_only_holders(lost | (quorum.get_all() & ~select_survivors(quorum)) |
+                                                               quorum.select_by_disk_state(proto::ShardMember::OLD));
+}
+
+proto::ShardConfig predict_config(proto::ShardConfig config, const Observations& observations) {
+  if (FEDPOOL_PLANTED_BUG("recovery.plan_ignores_reports")) return config;
+  const ShardQuorum quorum(config);
+  for (const proto::ShardMember* member : quorum.get_members()) {
+    const MemberView& view = observations.members.at(get_server_id(member->server()));
+    if (view.is_reachable() && view.peer.incarnation != Incarnation{member->incarnation()})
+      config = readmit_server(std::move(config), view);
+  }
+  for (const auto& [grant_id, state] : list_disk_changes(config, observations))
+    config = replication::record_disk_state(std::move(config), grant_id, state);
+  return config;
 }
 
 }  // namespace fedpool::pool

@@ -22,4 +22,10 @@ ShardAvailability get_shard_availability(const replication::ShardQuorum& quorum,
 // Whether the shard stays unreadable even if every member returns that is not REMOVED.
 bool needs_loss_acceptance(const replication::ShardQuorum& quorum, const Observations& observations);
 
+// Whether an acknowledged write may exist only on REMOVED members, old disks and `lost`.
+bool may_lack_writes(const replication::ShardQuorum& quorum, replication::MemberSet lost = {});
+
+// Returns `config` as it is once a manager has readmitted the restarted members, and has recorded their disk states.
+proto::ShardConfig predict_config(proto::ShardConfig config, const Observations& observations);
+
 }  // namespace fedpool::pool

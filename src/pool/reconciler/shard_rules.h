@@ -34,6 +34,11 @@ void update_ledgers(ShardEditor& editor);
 // While the header has a previous target: records whether the shard meets the new one, and its provisional amounts.
 void measure_target_progress(const ShardEditor& editor);
 
+// Returns `config` with the present incarnation of the server of `view`.
+proto::ShardConfig readmit_server(proto::ShardConfig config, const MemberView& view);
+// Returns the disk states that the observations show, and `config` does not.
+std::map<GrantId, proto::ShardMember::DiskState> list_disk_changes(const proto::ShardConfig& config,
+                                                                   const Observations& observations);
 // Returns one candidate in a further rack or, if there is none, the first one beside each replica.
 RecordList select_standbys(const RecordList& candidates, const RecordList& replicas);
 // Returns the replica that should acquire the IOPS for a further share of the reads, or nullptr.

@@ -225,6 +225,11 @@ std::string_view find_cancel_reason(const ShardEditor& editor) {
 
 }  // namespace
 
+proto::ShardConfig readmit_server(proto::ShardConfig config, const MemberView& view) {
+  return replication::rejoin_server(std::move(config), view.peer.server, view.peer.incarnation,
+                                    std::bind_front(has_writes_of, std::cref(view)), view.disk_evidence);
+}
+
 void admit_members(ShardEditor& editor) {
   const uint64_t committed_number = editor.get_config().number();
   if (is_first_report_pending(editor)) return;
@@ -236,8 +241,7 @@ void admit_members(ShardEditor& editor) {
       continue;
     }
     FEDPOOL_COVER("pool.rejoin");
-    editor.set_config(replication::rejoin_server(editor.get_config(), view.peer.server, view.peer.incarnation,
-                                                 std::bind_front(has_writes_of, std::cref(view)), view.disk_evidence));
+    editor.set_config(readmit_server(editor.get_config(), view));
   }
   if (should_compare_members(editor, committed_number)) {
     editor.set_config(replication::request_comparison(editor.get_config()));

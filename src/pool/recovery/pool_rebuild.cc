@@ -23,7 +23,7 @@ namespace {
 // Each exceeds what the lost commits can have used without any member storing it.
 constexpr uint64_t kSkippedRevisionCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedTermCount = uint64_t{1} << 32;
-constexpr uint64_t kSkippedConfigCount = 1 << 10;
+constexpr uint64_t kSkippedConfigCount = 1 << 20;  // An epoch has 32 bits for the config number.
 
 // The survivors of a rebuild may have missed any number of creations. This skips 67 million identifiers in
 // the first rebuild, and still leaves some after hundreds of them.
@@ -284,8 +284,10 @@ Task<Status> commit_lost_members(ManagerContext& context, proto::PoolRecovery re
       if (remaining.rbegin()->may_lack_known_writes()) {
         *shard.mutable_config() = replication::renew_config(shard.config());
         shard.mutable_config()->set_loss_revision(loss_revision);
+        shard.set_is_loss_accepted(true);
+      } else if (index < context.observations.shards.size()) {
+        context.observations.shards[index].recovery_number = shard.config().number();
       }
-      shard.set_is_loss_accepted(true);
     }
     return command;
   };

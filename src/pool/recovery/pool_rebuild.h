@@ -32,8 +32,8 @@ Task<Status> recreate_group(const ServerContext& server, proto::RecoverPoolReque
 // Ends ManagerContext::needs_recovery(), by committing whatever the members store that is newer than the state.
 Task<Status> merge_member_layouts(ManagerContext& context, proto::PoolRecovery recovery);
 
-// In the shards of `recovery`, records the members on `lost_ids` as REMOVED, and gives up the writes that the others
-// lack. The reconciler then continues from the remaining members.
+// In the shards of `recovery`, records the members on `lost_ids` as REMOVED, so that the reconciler continues from the
+// others. Only a shard with may_lack_known_writes gives up writes, and gets its loss_revision in the same command.
 Task<Status> commit_lost_members(ManagerContext& context, proto::PoolRecovery recovery, std::set<ServerId> lost_ids);
 
 // For a pool that the directory does not know, because it has lost commits. If a server that `part` names has a

@@ -6,7 +6,6 @@
 #include "base/server_ref.h"
 #include "base/test_hooks.h"
 #include "consensus/raft_config.h"
-#include "pool/manager/shard_inspection.h"
 #include "pool/reconciler/shard_availability.h"
 #include "replication/write_history.h"
 
@@ -17,6 +16,7 @@ using proto::GroupRecovery;
 using proto::ShardMember;
 using replication::MemberSet;
 using replication::ShardQuorum;
+using PoolList = google::protobuf::RepeatedPtrField<proto::PoolRecovery>;
 using ServerList = std::vector<proto::ServerRef>;
 using ServerMap = std::map<ServerId, proto::ServerRef>;
 
@@ -45,6 +45,15 @@ bool has_damaged_blocks(const ShardQuorum& quorum, const Observations& observati
       .any();
 }
 
+// Returns what a manager observes once it has `report`.
+MemberView make_member_view(const proto::MemberReport& report) {
+  MemberView view{.has_report = true, .disk_evidence = report.disk_evidence()};
+  view.peer.server = report.server();
+  view.peer.incarnation = Incarnation{report.incarnation()};
+  for (const proto::GrantReport& grant : report.grants()) view.grants[GrantId{grant.grant().grant_id()}] = grant;
+  return view;
+}
+
 // Plans the recovery of the directory, or of one pool.
 class Planner {
  public:
@@ -52,7 +61,12 @@ class Planner {
 
   std::optional<GroupRecovery> plan_directory() {
     if (!needs_rebuild(cluster_.directory)) return std::nullopt;
+    if (cluster_.directory.replicas.empty()) await_fleet_majority();
     return plan_group(cluster_.directory, {});
+  }
+
+  [[nodiscard]] bool may_directory_lack_pools() const {
+    return !has_every_commit(cluster_.directory) || has_lost_published_majority(cluster_.directory);
   }
 
   std::optional<proto::PoolRecovery> plan_pool(const PoolInspection& pool) {
@@ -63,16 +77,22 @@ class Planner {
     proto::PoolRecovery recovery;
     if (!pool.state && !pool.holders.empty()) {
       awaited_names_.insert(pool.holders.front().name());
+      describe_pool(pool, state.layout(), recovery);
       return recovery;
     }
-    for (const proto::MemberReport& report : state.reports()) reports_[get_server_id(report.server())] = report;
+    for (const proto::MemberReport& report : state.reports()) {
+      reported_ids_.insert(get_server_id(report.server()));
+      observations_.members[get_server_id(report.server())] = make_member_view(report);
+    }
     GroupInspection group = pool.group;
     if (group.published_voters.empty())
       group.published_voters.assign(state.layout().voters().begin(), state.layout().voters().end());
-    if (needs_rebuild(group) || state.needs_layout_merge()) {
+    const bool is_rebuilt =
+        needs_rebuild(group) || (has_no_replica(group) && state.layout().revision() > 0 && !state.is_deleted());
+    if (is_rebuilt || state.needs_layout_merge()) {
       *recovery.mutable_group() = plan_group(group, {state.layout().voters().begin(), state.layout().voters().end()});
       may_lack_commits_ = state.needs_layout_merge() || has_lost_published_majority(group) || !has_every_commit(group);
-      if (!needs_rebuild(group)) recovery.mutable_group()->set_action(GroupRecovery::MERGE_LAYOUT);
+      if (!is_rebuilt) recovery.mutable_group()->set_action(GroupRecovery::MERGE_LAYOUT);
       if (group.replicas.empty() && (state.layout().revision() == 0 || state.is_deleted())) {
         recovery.mutable_group()->set_action(GroupRecovery::UNREGISTER);
       }
@@ -104,7 +124,7 @@ class Planner {
  private:
   [[nodiscard]] bool is_lost(ServerId server_id) const {
     return cluster_.removed_ids.contains(server_id) && !cluster_.answered_servers.contains(server_id) &&
-           !reports_.contains(server_id);
+           !reported_ids_.contains(server_id);
   }
 
   [[nodiscard]] bool is_replaced_disk(const proto::ServerRef& server) const {
@@ -118,6 +138,15 @@ class Planner {
         !is_replaced_disk(server)) {
       awaited_names_.insert(server.name());
     }
+  }
+
+  // A new directory needs a majority of the fleet, so that the two sides of a partition cannot both create one.
+  void await_fleet_majority() {
+    std::set<std::string> names;
+    for (const proto::ServerRef& server : cluster_.silent_servers) {
+      if (!is_lost(get_server_id(server)) && !is_replaced_disk(server)) names.insert(server.name());
+    }
+    if (names.size() >= cluster_.answered_servers.size()) awaited_names_.merge(names);
   }
 
   // The rebuild of a pool's group asks the directory for its latest voters.
@@ -136,6 +165,15 @@ class Planner {
 
   [[nodiscard]] bool has_lost_published_majority(const GroupInspection& group) const {
     return 2 * count_lost(group.published_voters) > group.published_voters.size();
+  }
+
+  // Whether every voter has answered without a replica.
+  [[nodiscard]] bool has_no_replica(const GroupInspection& group) const {
+    const auto has_answered = [&](const auto& voter) {
+      return cluster_.answered_servers.contains(get_server_id(voter));
+    };
+    return group.replicas.empty() && !group.published_voters.empty() &&
+           std::ranges::all_of(group.published_voters, has_answered);
   }
 
   // Whether lost servers keep the group from electing a leader.
@@ -178,17 +216,21 @@ class Planner {
     return recovery;
   }
 
-  // Without a manager, no config records these as old.
-  [[nodiscard]] MemberSet select_rolled_back(const ShardQuorum& quorum) const {
-    return quorum.select_members([&](const ShardMember& member) {
-      const auto report = reports_.find(get_server_id(member.server()));
-      return report != reports_.end() && report->second.disk_evidence().is_rolled_back();
-    });
+  // A read of a corrupt block waits for each salvage source that is not fenced.
+  ServerList list_lost_sources(const proto::ShardConfig& config) const {
+    ServerList sources;
+    for (const ShardMember& source : config.salvage_sources()) {
+      const ServerId server_id = get_server_id(source.server());
+      if (is_lost(server_id) && cluster_.unfenced_servers.contains(server_id)) sources.push_back(source.server());
+    }
+    return sources;
   }
 
   void plan_shard(const proto::ShardConfig& config, bool is_accepted, proto::PoolRecovery& recovery) {
-    const ShardQuorum quorum(config);
-    add_member_views(observations_, quorum, reports_);
+    const ShardQuorum recorded(config);
+    for (const ShardMember* member : recorded.get_members())
+      observations_.members.try_emplace(get_server_id(member->server()));
+    const ShardQuorum quorum(predict_config(config, observations_));
     const MemberSet removed = quorum.select_by_disk_state(ShardMember::REMOVED);
     const MemberSet lost = ~removed & quorum.select_members([&](const ShardMember& member) {
       return is_lost(get_server_id(member.server()));
@@ -196,26 +238,30 @@ class Planner {
     const bool is_readable = get_shard_availability(quorum, observations_) <= ShardAvailability::kReadOnly;
     // The repair of a damaged block waits for every member that may have an intact copy.
     const bool awaits_lost_members = lost.any() && (!is_readable || has_damaged_blocks(quorum, observations_));
-    if (!awaits_lost_members && (is_accepted || !needs_loss_acceptance(quorum, observations_))) return;
+    const ServerList lost_sources = list_lost_sources(config);
+    if (!awaits_lost_members && lost_sources.empty() && (is_accepted || !needs_loss_acceptance(quorum, observations_)))
+      return;
 
     proto::ShardRecovery& shard = *recovery.add_shards();
     shard.set_shard_index(config.shard_index());
     shard.set_converged_number(config.converged_number());
     const MemberSet old_disks = quorum.select_by_disk_state(ShardMember::OLD);
-    const replication::WriteHistory history(quorum);
-    shard.set_may_lack_known_writes(history.may_be_only_holders(lost | removed | old_disks));
+    shard.set_may_lack_known_writes(may_lack_writes(quorum, lost));
     // A majority of the voters and a majority of the shard can change its config, unseen by all other servers.
     const bool may_have_moved =
-        may_lack_commits_ && history.may_be_majority(lost | removed | old_disks | select_rolled_back(quorum));
+        may_lack_commits_ && replication::WriteHistory(quorum).may_be_majority(lost | removed | old_disks);
     may_have_unnamed_holders_ |= may_have_moved;
     shard.set_may_lack_writes(shard.may_lack_known_writes() || may_have_moved);
+    for (const proto::ServerRef& source : lost_sources)
+      lost_servers_.emplace(get_server_id(source), *shard.add_lost_sources() = source);
     for (size_t index = 0; index < quorum.get_members().size(); ++index) {
       const proto::ServerRef& server = quorum.get_members()[index]->server();
       // The destination of a move may also be a standby.
       auto& members = *((lost | removed)[index] ? shard.mutable_lost_members() : shard.mutable_remaining_members());
       if (std::ranges::count(members, server.server_id(), &proto::ServerRef::server_id) == 0) *members.Add() = server;
       if (lost[index]) lost_servers_.emplace(get_server_id(server), server);
-      if (!(lost | removed)[index] && !reports_.contains(get_server_id(server))) awaited_names_.insert(server.name());
+      if (!(lost | removed)[index] && !reported_ids_.contains(get_server_id(server)))
+        awaited_names_.insert(server.name());
     }
   }
 
@@ -272,13 +318,14 @@ class Planner {
       entry.set_name(volume.name());
       entry.set_size_bytes(volume.size_bytes());
       entry.set_volume_id(volume.volume_id());
+      if (volume.has_retention()) *entry.mutable_retention() = volume.retention();
     }
     for (const proto::PoolCredential& credential : layout.credentials())
       recovery.add_credential_identities(credential.identity());
   }
 
   const ClusterInspection& cluster_;
-  std::map<ServerId, proto::MemberReport> reports_;
+  std::set<ServerId> reported_ids_;
   Observations observations_;
   ServerMap lost_servers_;
   std::set<std::string> awaited_names_;
@@ -291,10 +338,12 @@ uint64_t compute_plan_id(const proto::RecoveryPlan& plan) {
   std::string contents;
   for (const proto::PoolRecovery& pool : plan.pools()) {
     contents += pool.target().SerializeAsString();
-    for (const proto::VolumeStatus& volume : pool.volumes()) contents += volume.SerializeAsString();
+    for (proto::VolumeStatus volume : pool.volumes()) {
+      if (volume.has_retention()) volume.mutable_retention()->Clear();
+      contents += volume.SerializeAsString();
+    }
     contents += fmt::to_string(fmt::join(pool.credential_identities(), " "));
-    for (const proto::ShardRecovery& shard : pool.shards())
-      contents += fmt::format(" {} {}", shard.converged_number(), shard.may_lack_known_writes());
+    for (const proto::ShardRecovery& shard : pool.shards()) contents += fmt::format(" {}", shard.converged_number());
   }
   const std::string scope = reduce_to_scope(plan).SerializeAsString();
   return std::max<uint64_t>(1, uint64_t{compute_crc32c(to_bytes(scope))} << 32 | compute_crc32c(to_bytes(contents)));
@@ -310,8 +359,30 @@ bool is_pool_covered(const proto::PoolRecovery& pool, const proto::PoolRecovery&
          std::ranges::all_of(pool.shards(), [&](const proto::ShardRecovery& shard) {
            const auto listed =
                std::ranges::find(confirmed.shards(), shard.shard_index(), &proto::ShardRecovery::shard_index);
-           return listed != confirmed.shards().end() && (listed->may_lack_writes() || !shard.may_lack_writes());
+           return listed != confirmed.shards().end() && (listed->may_lack_writes() || !shard.may_lack_writes()) &&
+                  (listed->may_lack_known_writes() || !shard.may_lack_known_writes());
          });
+}
+
+bool is_pool_listed(const proto::PoolRecovery& pool, const PoolList& confirmed) {
+  const auto listed = std::ranges::find(confirmed, pool.pool_id(), &proto::PoolRecovery::pool_id);
+  return listed != confirmed.end() && is_pool_covered(pool, *listed);
+}
+
+PoolList reduce_pools_to_scope(const PoolList& pools) {
+  PoolList scope;
+  for (const proto::PoolRecovery& pool : pools) {
+    proto::PoolRecovery& entry = *scope.Add();
+    entry.set_pool_id(pool.pool_id());
+    if (pool.has_group()) entry.mutable_group()->set_action(pool.group().action());
+    for (const proto::ShardRecovery& shard : pool.shards()) {
+      proto::ShardRecovery& shard_entry = *entry.add_shards();
+      shard_entry.set_shard_index(shard.shard_index());
+      shard_entry.set_may_lack_writes(shard.may_lack_writes());
+      shard_entry.set_may_lack_known_writes(shard.may_lack_known_writes());
+    }
+  }
+  return scope;
 }
 
 }  // namespace
@@ -330,6 +401,9 @@ std::vector<proto::ServerRef> list_named_servers(const ClusterInspection& cluste
     if (!pool.state) continue;
     add_servers(pool.state->silent_servers());
     add_servers(pool.state->layout().voters());
+    for (const proto::ShardConfig& config : pool.state->layout().shards()) {
+      for (const ShardMember& source : config.salvage_sources()) servers.push_back(source.server());
+    }
     // A removed server is in no listing, but may hold a replica of a group.
     for (const proto::MemberReport& report : pool.state->reports()) servers.push_back(report.server());
   }
@@ -354,11 +428,29 @@ proto::RecoveryPlan plan_recovery(const ClusterInspection& cluster) {
   Planner directory_planner(cluster);
   std::optional<GroupRecovery> directory = directory_planner.plan_directory();
   if (directory && admit_subject(directory_planner, "")) *plan.mutable_directory() = *std::move(directory);
+  std::vector<std::pair<proto::PoolRecovery, ServerMap>> omitted_pools;
   for (const auto& [pool_id, pool] : cluster.pools) {
     Planner planner(cluster);
     std::optional<proto::PoolRecovery> recovery = planner.plan_pool(pool);
-    if (recovery && admit_subject(planner, pool.entry.name())) *plan.add_pools() = *std::move(recovery);
+    if (!recovery) continue;
+    const bool is_selected = cluster.selected_pool_name.empty() || pool.entry.name() == cluster.selected_pool_name;
+    if (is_selected && admit_subject(planner, pool.entry.name())) {
+      *plan.add_pools() = *std::move(recovery);
+    } else {
+      // Without its state, a pool may need any server.
+      omitted_pools.emplace_back(*std::move(recovery),
+                                 pool.state ? planner.get_lost_servers() : cluster.unfenced_servers);
+    }
   }
+  // A fence applies to every pool.
+  const auto is_fenced_by_plan = [&](const ServerMap::value_type& entry) {
+    return lost_servers.contains(entry.first) && cluster.unfenced_servers.contains(entry.first);
+  };
+  for (auto& [recovery, needed_servers] : omitted_pools) {
+    if (std::ranges::any_of(needed_servers, is_fenced_by_plan)) *plan.add_affected_pools() = std::move(recovery);
+  }
+  plan.set_may_lose_unknown_pools(std::ranges::any_of(lost_servers, is_fenced_by_plan) &&
+                                  directory_planner.may_directory_lack_pools());
   for (const auto& [server_id, server] : lost_servers) *plan.add_lost_servers() = server;
   for (const proto::ServerRef& server : cluster.silent_servers) {
     if (!cluster.removed_ids.contains(get_server_id(server))) *plan.add_silent_servers() = server;
@@ -372,9 +464,10 @@ bool is_plan_covered(const proto::RecoveryPlan& plan, const proto::RecoveryPlan&
   return (!plan.has_directory() || confirmed.has_directory()) &&
          std::ranges::includes(confirmed.lost_servers(), plan.lost_servers(), {}, &proto::ServerRef::server_id,
                                &proto::ServerRef::server_id) &&
-         std::ranges::all_of(plan.pools(), [&](const proto::PoolRecovery& pool) {
-           const auto listed = std::ranges::find(confirmed.pools(), pool.pool_id(), &proto::PoolRecovery::pool_id);
-           return listed != confirmed.pools().end() && is_pool_covered(pool, *listed);
+         (!plan.may_lose_unknown_pools() || confirmed.may_lose_unknown_pools()) &&
+         std::ranges::all_of(plan.pools(), [&](const auto& pool) { return is_pool_listed(pool, confirmed.pools()); }) &&
+         std::ranges::all_of(plan.affected_pools(), [&](const proto::PoolRecovery& pool) {
+           return is_pool_listed(pool, confirmed.affected_pools()) || is_pool_listed(pool, confirmed.pools());
          });
 }
 
@@ -384,16 +477,9 @@ proto::RecoveryPlan reduce_to_scope(const proto::RecoveryPlan& plan) {
   for (const proto::ServerRef& server : plan.lost_servers())
     scope.add_lost_servers()->set_server_id(server.server_id());
   if (plan.has_directory()) scope.mutable_directory()->set_group_id(plan.directory().group_id());
-  for (const proto::PoolRecovery& pool : plan.pools()) {
-    proto::PoolRecovery& entry = *scope.add_pools();
-    entry.set_pool_id(pool.pool_id());
-    if (pool.has_group()) entry.mutable_group()->set_action(pool.group().action());
-    for (const proto::ShardRecovery& shard : pool.shards()) {
-      proto::ShardRecovery& shard_entry = *entry.add_shards();
-      shard_entry.set_shard_index(shard.shard_index());
-      shard_entry.set_may_lack_writes(shard.may_lack_writes());
-    }
-  }
+  *scope.mutable_pools() = reduce_pools_to_scope(plan.pools());
+  *scope.mutable_affected_pools() = reduce_pools_to_scope(plan.affected_pools());
+  scope.set_may_lose_unknown_pools(plan.may_lose_unknown_pools());
   return scope;
 }
 

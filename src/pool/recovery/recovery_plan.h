@@ -43,6 +43,8 @@ struct ClusterInspection {
   std::map<ServerId, proto::ServerRef> unfenced_servers;
   GroupInspection directory;
   std::map<PoolId, PoolInspection> pools;
+  // If nonempty, the plan recovers no other pool.
+  std::string selected_pool_name;
 };
 
 // Returns the servers that the inspected groups and pools name. May contain duplicates.
@@ -50,7 +52,7 @@ std::vector<proto::ServerRef> list_named_servers(const ClusterInspection& cluste
 
 proto::RecoveryPlan plan_recovery(const ClusterInspection& cluster);
 
-// Whether `confirmed` lists every server, group, shard and possible loss of writes that `plan` lists.
+// Whether `confirmed` lists every server, pool, group, shard and possible loss of writes that `plan` lists.
 bool is_plan_covered(const proto::RecoveryPlan& plan, const proto::RecoveryPlan& confirmed);
 
 // Returns `plan` with only the fields that is_plan_covered() reads, and its plan_id.

@@ -15,9 +15,9 @@ constexpr const char* kPlanKey = "recovery/plan";
 // Bounds a search that waits for a server which has fallen silent since the plan.
 constexpr Duration kRecreationTimeout = 30s;
 
-bool has_old_disk(const proto::ShardRecord& shard) {
-  return std::ranges::any_of(shard.config().replicas(), [&](const proto::ShardMember& replica) {
-    return replication::get_disk_state(shard.config(), replica) == proto::ShardMember::OLD;
+bool has_old_disk(const proto::ShardConfig& config) {
+  return std::ranges::any_of(config.replicas(), [&](const proto::ShardMember& replica) {
+    return replication::get_disk_state(config, replica) == proto::ShardMember::OLD;
   });
 }
 
@@ -27,7 +27,8 @@ bool is_pool_intact(const PoolVoter& voter) {
   return std::ranges::all_of(observations.members | std::views::values, &MemberView::is_reachable) &&
          std::ranges::none_of(voter.get_state().get_shards(), [&](const proto::ShardRecord& shard) {
            if (shard.config().number() == 0) return false;
-           return has_old_disk(shard) || needs_loss_acceptance(replication::ShardQuorum(shard.config()), observations);
+           const proto::ShardConfig config = predict_config(shard.config(), observations);
+           return has_old_disk(config) || needs_loss_acceptance(replication::ShardQuorum(config), observations);
          });
 }
 

@@ -57,14 +57,22 @@ void LogMonitor::check_commit(SimulatedServer& server, const consensus::Group& g
     if (other_generation.recreation_count != generation.recreation_count ||
         (other_entry != other.hash_by_index.end() && other_entry->second != hash)) {
       check_condition(recovered_group_ids_.contains(group.get_id()) &&
-                          check_majority_lost(other_generation < generation ? other : log),
+                          check_majority_lost(other_generation < generation ? other : log, server),
                       "replaced intact log");
     }
   }
 }
 
-bool LogMonitor::check_majority_lost(CommittedLog& log) const {
+bool LogMonitor::check_majority_lost(CommittedLog& log, const SimulatedServer& committer) const {
   const auto is_retained = [&](ServerId server_id) {
+    // No search can ask a stopped server of which the survivors have never heard.
+    const bool is_running = std::ranges::any_of(servers_, [&](const SimulatedServer* server) {
+      return server->get_instance() != nullptr && get_server_id(server->get_instance()->get_ref()) == server_id;
+    });
+    if (!is_running && committer.get_instance() != nullptr &&
+        !committer.get_instance()->get_membership().find_server(server_id)) {
+      return false;
+    }
     return std::ranges::none_of(servers_, [&](const SimulatedServer* server) {
       return server->get_instance() != nullptr && server->get_instance()->get_membership().is_removed(server_id);
     });

@@ -9,7 +9,7 @@ namespace fedpool::simulation {
 
 // Checks every Raft group for forks: each term has one leader, and all replicas apply the same entry at each index.
 // A group may discard commits only if its latest committed config has a single voter, or a confirmed recovery plan
-// lists it and removed servers were its majority.
+// lists it and its majority was servers that are removed, or stopped and unknown to the survivors.
 class LogMonitor {
  public:
   // A disk at a time when its server was the only voter of a group.
@@ -48,7 +48,7 @@ class LogMonitor {
   };
 
   void check_commit(SimulatedServer& server, const consensus::Group& group, const proto::RaftEntry& entry);
-  bool check_majority_lost(CommittedLog& log) const;
+  bool check_majority_lost(CommittedLog& log, const SimulatedServer& committer) const;
 
   std::vector<const SimulatedServer*> servers_;
   std::set<consensus::GroupId> recovered_group_ids_;

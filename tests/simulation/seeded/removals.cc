@@ -106,8 +106,12 @@ void run_recovery(RunContext& context) {
   }
   FEDPOOL_COVER("exception.recovery_confirmed");
   context.permitted_losses.merge(list_shards_with_lost_quorum(context));
-  for (const proto::PoolRecovery& pool : plan->pools())
+  for (const proto::PoolRecovery& pool : plan->pools()) {
     context.recovery_times[PoolId{pool.pool_id()}].insert(context.simulation.get_time());
+    for (const proto::ShardRecovery& shard : pool.shards()) {
+      if (shard.may_lack_known_writes()) context.planned_losses.emplace(PoolId{pool.pool_id()}, shard.shard_index());
+    }
+  }
   log_info("confirm the recovery: {}", context.cluster.confirm_recovery(*plan).ToString());
 }
 
@@ -122,6 +126,8 @@ void check_accepted_losses(RunContext& context) {
       const auto is_named = [&, id = pool_id](const auto& shard) {
         return shard.first == id && event.message().starts_with(fmt::format("shard {}:", shard.second));
       };
+      FEDPOOL_CHECK(std::ranges::any_of(context.planned_losses, is_named), "unplanned loss in {}: {}", pool.name,
+                    event.message());
       FEDPOOL_CHECK(std::ranges::any_of(context.permitted_losses, is_named), "liveness: needless loss in {}: {}",
                     pool.name, event.message());
     }

@@ -73,6 +73,8 @@ struct RunContext {
   std::map<PoolId, std::set<TimePoint>> recovery_times;
   // The shards whose lost disks may have been a write quorum.
   std::set<std::pair<PoolId, uint32_t>> permitted_losses;
+  // The shards that a confirmed plan has marked with may_lack_known_writes.
+  std::set<std::pair<PoolId, uint32_t>> planned_losses;
   // By server name, while a fault has changed them.
   std::map<std::string, server::ServerOptions> original_options;
   // When check_final_state() last held.

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "directory/cluster_init.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -16,7 +17,15 @@ class LostDirectory : public testing::Test {
     for (int index = 0; index < 18; ++index) cluster.add_server(fmt::format("rack-{}", index % 6));
     cluster.refresh_join_addresses();
     cluster.advance_time(30s);
-    pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 5});
+    const std::vector<SimulatedServer*> voters = list_voters(cluster, cluster.get_directory_group_id());
+    const auto is_lost = [&](SimulatedServer* server) { return std::ranges::count(voters, server) > 0; };
+    // The pool must keep a majority of its own voters.
+    while (true) {
+      pool_id = cluster.create_pool({.capacity_bytes = kMiB, .copy_count = 5});
+      cluster.advance_time(10s);
+      if (std::ranges::count_if(list_voters(cluster, pool_id), is_lost) < 3) break;
+      ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db")));
+    }
     ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
     cluster.advance_time(5s);
     for (SimulatedServer* server : list_voters(cluster, cluster.get_directory_group_id())) {
@@ -150,7 +159,14 @@ TEST_F(LostDirectory, IsNotCreatedByAMinorityOfTheServers) {
   for (SimulatedServer& server : cluster.get_servers() | std::views::drop(10)) {
     if (server.is_serving()) server.pause();
   }
-  EXPECT_THAT(recover_directory(), has_error(StatusCode::kUnavailable, "initialized separately"));
+  EXPECT_THAT(cluster.recover(), has_error(StatusCode::kFailedPrecondition, "the directory cannot be recovered"));
+  std::vector<Address> addresses;
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (server.is_serving()) addresses.push_back(server.get_options().listen_address);
+  }
+  EXPECT_THAT(cluster.run_task(directory::initialize_cluster(cluster.get_admin_process(), cluster.get_admin_endpoint(),
+                                                             addresses, cluster.get_directory_group_id())),
+              has_error(StatusCode::kAborted, "initialized separately"));
 }
 
 // The parameter says whether the directory is created anew first.

@@ -34,7 +34,9 @@ proto::RecoveryPlan plan_with_stored_shard_count(uint32_t shard_count) {
   config.set_number(1);
   config.set_copies(1);
   *config.add_replicas()->mutable_server() = survivor;
-  *pool.state->add_reports()->mutable_server() = survivor;
+  proto::MemberReport& report = *pool.state->add_reports();
+  *report.mutable_server() = survivor;
+  report.add_grants();
   return plan_recovery(cluster);
 }
 

@@ -1,0 +1,58 @@
+"""The procedure of docs/operations.md that returns a whole cluster to a backup of its disks."""
+
+import shutil
+import time
+from contextlib import suppress
+
+import nbd
+
+from harness.blocks import count_versions, fill_range
+from harness.fleet import Fleet
+from harness.waiting import wait_until
+
+POOL_NAMES = ["deleted-pool", "deleted-volume", "overwritten"]
+
+
+def test_server_and_gateway_from_after_the_backup_have_no_effect(fleet: Fleet) -> None:
+    fleet.start_cluster(rack_count=4)
+    cli = fleet.cli
+    for name in POOL_NAMES:
+        fill_range(fleet.connect_volume(fleet.create_volume(name, "1MiB", iops=100)), 1)
+    names = fleet.list_server_names()
+    fleet.stop_processes("gateway")
+    fleet.stop_processes(*names)
+    backup = {name: fleet.copy_disk(name) for name in names}
+    fleet.start_processes(*names)
+
+    # The operator forgets these two, so they keep the former secret.
+    former_secret_file = shutil.copy(fleet.secret_file, fleet.directory / "former-secret")
+    fleet.add_server("newer", "r4", secret_file=former_secret_file)
+    fleet.add_gateway("forgotten", secret_file=former_secret_file)
+    wait_until(lambda: all("newer" in pool["voters"] for pool in cli.list_pools().values()), "the new voter")
+    # Each restart raises the config numbers that the gateway relays.
+    for name in names * 2:
+        fleet.stop_processes(name)
+        fleet.start_processes(name)
+        fleet.wait_for_healthy_pool("overwritten")
+    handle = fleet.connect_volume("overwritten/disk", "forgotten")
+    fill_range(handle, 2)
+    cli.run("volume", "delete", "deleted-volume/disk", "--force")
+    cli.run("pool", "delete", "deleted-pool", "--force")
+
+    fleet.cut_power(*names, "newer")
+    for name in names:
+        fleet.restore_disk(name, backup[name])
+        directory = fleet.nodes[name].host.host_record_directory
+        shutil.rmtree(directory)
+        directory.mkdir()
+    fleet.secret_file.unlink()
+    cli.run("secret", "create", fleet.secret_file)
+    fleet.start_processes("newer", *names, "gateway")
+    with suppress(nbd.Error):
+        handle.aio_pread(nbd.Buffer(4096), 0)
+    wait_until(lambda: "different cluster secret" in fleet.read_log("newer"), "the refusal of the newer server")
+    time.sleep(10)
+
+    for name in POOL_NAMES:
+        assert "newer" not in fleet.wait_for_healthy_pool(name)["voters"]
+        assert count_versions(fleet.connect_volume(f"{name}/disk")) == {1: 256}

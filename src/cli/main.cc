@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "cli/command_line.h"
 #include "cli/output.h"
+#include "vhost/socket_keeper.h"
 
 namespace fedpool::cli {
 namespace {
@@ -29,6 +30,10 @@ bool reserve_standard_descriptors() {
 int run_program(std::vector<std::string> words) {
   if (!reserve_standard_descriptors())
     return report_error(absl::ErrnoToStatus(errno, "cannot open /dev/null for a closed standard stream"), kExitFailure);
+  if (words.size() == 1 && words.front() == vhost::kSocketKeeperArgument) {
+    vhost::run_socket_keeper();
+    return 0;
+  }
 #ifdef FEDPOOL_TEST_HOOKS
   if (const char* name = std::getenv("TEST_SWITCH_NAME")) test_hooks::get_switches().at(name) = true;
 #endif

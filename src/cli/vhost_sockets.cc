@@ -80,7 +80,8 @@ class VhostListeners {
     const std::string& path = socket.attachment->path;
     auto listener = runtime_.get_network().listen("unix:" + path, [this, &socket](std::unique_ptr<Stream> stream) {
       FileDescriptor connection(fcntl(stream->get_descriptor(), F_DUPFD_CLOEXEC, 0));
-      if (connection.is_open()) deliver_event_({socket.attachment, std::move(connection)});
+      if (!keeper_) keeper_ = std::make_shared<vhost::SocketKeeper>();
+      if (connection.is_open()) deliver_event_({socket.attachment, std::move(connection), keeper_});
     });
     FEDPOOL_RETURN_IF_ERROR(listener.status());
     if (arguments_.contains("--vhost-user-group")) {
@@ -183,7 +184,8 @@ class VhostListeners {
   std::function<void(vhost::SocketEvent)> deliver_event_;
   Path directory_ = get_state_directory(arguments_);
   FileDescriptor lock_;
-  std::map<std::string, Socket> sockets_;  // By path.
+  std::shared_ptr<vhost::SocketKeeper> keeper_;  // From the first connection on.
+  std::map<std::string, Socket> sockets_;        // By path.
   std::unique_ptr<Listener> control_listener_;
   TaskScope tasks_;
 };

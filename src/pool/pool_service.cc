@@ -1,5 +1,6 @@
 #include "pool/pool_service.h"
 
+#include "consensus/leader_client.h"
 #include "pool/manager/shard_inspection.h"
 #include "pool/pool_creation.h"
 #include "rpc/hedged_call.h"
@@ -57,7 +58,16 @@ PoolService::PoolService(const ServerContext& server, const MemberAgent& agent) 
   registrations_.push_back(server.endpoint.serve<proto::ChangeWriterRequest>(
       [this](proto::ChangeWriterRequest request, const rpc::LinkPtr& link) {
         request.set_gateway_name(link->get_peer_identity().name);
-        return handle_request(std::move(request));
+        const bool needs_relay = request.requests_relay() && find_manager(PoolId{request.pool_id()}) == nullptr;
+        return needs_relay ? relay_writer_change(std::move(request)) : handle_request(std::move(request));
+      }));
+  registrations_.push_back(server.endpoint.serve<proto::RelayWriterRequest>(
+      [this](proto::RelayWriterRequest relayed) -> ResponseTask<proto::RelayWriterRequest> {
+        const auto result = co_await handle_request(relayed.request());
+        FEDPOOL_CO_RETURN_IF_ERROR(result.status());
+        proto::RelayWriterRequest::Response response;
+        *response.mutable_response() = *result;
+        co_return response;
       }));
   registrations_.push_back(server.endpoint.serve<proto::GetConfigBoundRequest>(
       [this](proto::GetConfigBoundRequest request) { return handle_request(std::move(request)); }));
@@ -208,17 +218,32 @@ ResponseTask<proto::GetPoolLayoutRequest> PoolService::handle_request(proto::Get
   co_return response;
 }
 
+std::vector<proto::ServerRef> PoolService::list_relay_targets(PoolId pool_id) const {
+  if (const PoolVoter* voter = find_voter(pool_id)) {
+    const auto leader = voter->get_group().get_leader();
+    return leader ? std::vector{*leader} : std::vector<proto::ServerRef>();
+  }
+  const proto::PoolRoster roster = agent_.load_roster(pool_id);
+  return {roster.voters().begin(), roster.voters().end()};
+}
+
+ResponseTask<proto::ChangeWriterRequest> PoolService::relay_writer_change(proto::ChangeWriterRequest request) {
+  constexpr Duration kTimeout = 10s;
+  consensus::LeaderClient manager(server_.runtime, server_.endpoint, consensus::GroupId{request.pool_id()},
+                                  list_relay_targets(PoolId{request.pool_id()}));
+  proto::RelayWriterRequest relayed;
+  *relayed.mutable_request() = std::move(request);
+  const auto response = co_await manager.call_leader(std::move(relayed), kTimeout);
+  FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+  co_return response->response();
+}
+
 // The gateway may be cut off from the manager, and still serve its clients.
 ResponseTask<proto::ReportTrafficRequest> PoolService::relay_report(proto::ReportTrafficRequest report,
                                                                     proto::GatewaySession session) {
-  const PoolId pool_id{report.pool_id()};
   std::vector<Address> addresses;
-  if (const PoolVoter* voter = find_voter(pool_id)) {
-    if (const auto leader = voter->get_group().get_leader()) addresses.push_back(leader->address());
-  } else {
-    const proto::PoolRoster roster = agent_.load_roster(pool_id);
-    for (const proto::ServerRef& server : roster.voters()) addresses.push_back(server.address());
-  }
+  for (const proto::ServerRef& server : list_relay_targets(PoolId{report.pool_id()}))
+    addresses.push_back(server.address());
   proto::RelayTrafficRequest request;
   request.set_pool_id(report.pool_id());
   *request.mutable_session() = std::move(session);

@@ -28,6 +28,9 @@ class PoolService {
   [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
   ResponseTask<proto::ReportTrafficRequest> relay_report(proto::ReportTrafficRequest report,
                                                          proto::GatewaySession session);
+  ResponseTask<proto::ChangeWriterRequest> relay_writer_change(proto::ChangeWriterRequest request);
+  // Returns the leader if this server is a voter, and otherwise the voters.
+  [[nodiscard]] std::vector<proto::ServerRef> list_relay_targets(PoolId pool_id) const;
 
   // For the methods that only the manager serves.
   template <typename Request>

@@ -4,6 +4,7 @@
 
 #include "base/export_name.h"
 #include "base/file_descriptor.h"
+#include "vhost/socket_keeper.h"
 
 namespace fedpool::vhost {
 
@@ -29,7 +30,8 @@ struct Attachment {
 // From the thread that listens to the one that serves the volume. Each connection keeps a reference to `attachment`.
 struct SocketEvent {
   std::shared_ptr<const Attachment> attachment;
-  FileDescriptor connection;  // If it is not open, the attachment has ended.
+  FileDescriptor connection;             // If it is not open, the attachment has ended.
+  std::shared_ptr<SocketKeeper> keeper;  // Optional.
 };
 
 }  // namespace fedpool::vhost

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "pool/state/retention.h"
 #include "replication/writer_record.h"
+#include "runtime/scoped_increment.h"
 
 namespace fedpool::vhost {
 namespace {
@@ -35,6 +36,11 @@ bool is_transient(const Status& status) {
          absl::IsAborted(status);
 }
 
+// Returns the bytes of the volume's range per byte of memory.
+uint64_t get_length_scale(const BlockRequest& request) {
+  return request.operation == Operation::kWriteZeroes ? kZeroingBytesPerStateByte : 1;
+}
+
 bool is_deletion(const Status& status) { return absl::IsNotFound(status) || pool::is_retention_error(status); }
 
 Status make_memory_error() {
@@ -54,7 +60,8 @@ BlockDevice::BlockDevice(DeviceContext context, ExportName name, GuestMemory& me
       memory_(memory),
       transport_(transport),
       pool_usage_(options_.usage_by_pool.acquire_value(name_.pool_name)),
-      memory_account_(options_.memory_limit_bytes, *options_.gateway_usage, *pool_usage_) {
+      memory_account_(options_.memory_limit_bytes, *options_.gateway_usage, *pool_usage_),
+      write_account_(options_.memory_limit_bytes, *options_.gateway_usage, *pool_usage_) {
   tasks_.spawn(watch_volume());
 }
 
@@ -303,32 +310,40 @@ uint64_t BlockDevice::start_request(Queue& queue) {
     request = {.chain = std::move(request.chain), .status_address = request.status_address};
     request.status = VIRTIO_BLK_S_IOERR;
   }
-  const uint64_t scale = request.operation == Operation::kWriteZeroes ? kZeroingBytesPerStateByte : 1;
-  uint64_t buffer_bytes = std::min(request.length / scale, kMaxPartBytes);
-  uint64_t part_bytes = kMaxPartBytes;
-  if (!memory_account_.can_add_bytes(buffer_bytes)) {
-    part_bytes = memory_account_.get_guaranteed_bytes();
-    buffer_bytes = std::min(buffer_bytes, part_bytes);
-  }
-  const uint64_t charge_bytes = buffer_bytes + kRequestStateBytes + request.chain.descriptor_count * kDescriptorBytes;
+  const uint64_t state_bytes = kRequestStateBytes + request.chain.descriptor_count * kDescriptorBytes;
+  const uint64_t cost_bytes = state_bytes + std::min(request.length / get_length_scale(request), kMaxPartBytes);
   const TimePoint now = runtime_.get_time();
   if (serial_detector_.record_request(now, request_count_ > 0))
     runtime_.poll_until(now + options_.serial_poll_duration);
   ++request_count_;
   ++queue.request_count;
-  memory_account_.set_held_bytes(request_bytes_ += charge_bytes, 0);
-  tasks_.spawn(run_request(queue, std::move(request), kind, part_bytes * scale, charge_bytes));
-  return charge_bytes;
+  memory_account_.set_held_bytes(request_bytes_ += state_bytes, 0);
+  tasks_.spawn(run_request(queue, std::move(request), kind, state_bytes));
+  return cost_bytes;
 }
 
-Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, WriteKind kind, uint64_t part_bytes,
-                                uint64_t charge_bytes) {
+Task<> BlockDevice::wait_for_write_memory() {
+  const ScopedIncrement waiting(write_waiter_count_);
+  const Mutex::Guard lock = co_await write_queue_.lock();
+  while (!has_write_memory()) co_await write_finished_.wait();
+}
+
+Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, WriteKind kind, uint64_t state_bytes) {
   std::optional<client::WriteRequest> write;
   if (request.operation == Operation::kWrite || request.operation == Operation::kWriteZeroes) {
     write.emplace(*writer_, request.offset, request.length, kind);
     if (write->has_predecessor()) co_await write->wait_for_predecessors();
+    if (write_waiter_count_ > 0 || !has_write_memory()) co_await wait_for_write_memory();
     queue.ring.mark_started(request.chain.head, writer_->get_tag());
   }
+  nbd::MemoryAccount& account = write ? write_account_ : memory_account_;
+  uint64_t& held_bytes = write ? write_bytes_ : request_bytes_;
+  uint64_t buffer_bytes = std::min(request.length / get_length_scale(request), kMaxPartBytes);
+  const uint64_t max_buffer_bytes =
+      account.can_add_bytes(buffer_bytes) ? kMaxPartBytes : account.get_guaranteed_bytes();
+  const uint64_t part_bytes = max_buffer_bytes * get_length_scale(request);
+  buffer_bytes = std::min(buffer_bytes, max_buffer_bytes);
+  account.set_held_bytes(held_bytes += buffer_bytes, 0);
   if (request.operation == Operation::kRead && !has_started_read_) {
     co_await position_->wait_before_first_read();
     has_started_read_ = true;
@@ -366,9 +381,11 @@ Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, WriteKind ki
     finish_request(queue, request);
     if (write) write->mark_completed();
   }
+  account.set_held_bytes(held_bytes -= buffer_bytes, 0);
+  if (write && write_waiter_count_ > 0) write_finished_.notify_all();
   write.reset();
   --request_count_;
-  memory_account_.set_held_bytes(request_bytes_ -= charge_bytes, 0);
+  memory_account_.set_held_bytes(request_bytes_ -= state_bytes, 0);
   if (--queue.request_count == 0) changed_.notify_all();
   if (!scheduled_queues_.empty() && !start_timer_.is_pending()) start_timer_.start_after(1us);
 }

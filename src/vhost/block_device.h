@@ -10,6 +10,7 @@
 #include "nbd/memory_account.h"
 #include "nbd/server.h"
 #include "runtime/condition.h"
+#include "runtime/mutex.h"
 #include "vhost/block_request.h"
 #include "vhost/guest_record.h"
 
@@ -113,8 +114,9 @@ class BlockDevice {
   void start_requests();
   // Returns an estimate of the processor time, in bytes copied.
   uint64_t start_request(Queue& queue);
-  Task<> run_request(Queue& queue, BlockRequest request, client::WriteRequest::Kind kind, uint64_t part_bytes,
-                     uint64_t charge_bytes);
+  Task<> run_request(Queue& queue, BlockRequest request, client::WriteRequest::Kind kind, uint64_t state_bytes);
+  [[nodiscard]] bool has_write_memory() const { return write_bytes_ == 0 || write_account_.can_add_bytes(kBlockBytes); }
+  Task<> wait_for_write_memory();
   // Returns whether to send the part again, after a delay.
   [[nodiscard]] bool should_retry(const BlockRequest& request, const Status& status);
   void log_failure(const BlockRequest& request, const Status& status);
@@ -156,6 +158,12 @@ class BlockDevice {
   uint64_t request_bytes_ = 0;
   std::shared_ptr<nbd::Usage> pool_usage_;
   nbd::MemoryAccount memory_account_;
+  // The buffers of writes have their own account, because an outage may hold them while reads can continue.
+  uint64_t write_bytes_ = 0;
+  nbd::MemoryAccount write_account_;
+  size_t write_waiter_count_ = 0;
+  Mutex write_queue_{runtime_};
+  Condition write_finished_{runtime_};
   Throttle error_log_{10s};
   Condition changed_{runtime_};  // An attempt to open the volume has ended, or a queue has become idle or broken.
   TaskScope admission_tasks_;

@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/sysinfo.h>
 
 #include <bit>
@@ -48,17 +48,22 @@ uint64_t get_max_memory_bytes() {
 
 }  // namespace
 
-Connection::Connection(const DeviceContext& context, const ExportName& name, FileDescriptor socket,
-                       std::function<void(Status)> destroy)
+Connection::Connection(const DeviceContext& context, SocketEvent event, std::function<void(Status)> destroy)
     : loop_(dynamic_cast<EventLoop&>(context.runtime)),
-      socket_(std::move(socket)),
+      socket_(std::move(event.connection)),
+      path_(event.attachment->path),
+      keeper_(std::move(event.keeper)),
       destroy_timer_(loop_, [this, destroy = std::move(destroy)] { destroy(close_cause_.value_or(Status())); }),
-      socket_watch_(
-          loop_, socket_.get(),
-          [this](uint32_t events) { events == EPOLLIN ? readable_.notify_all() : device_.fail(absl::OkStatus()); }),
-      device_(context, name, memory_, *this) {
-  socket_watch_.set_events(EPOLLIN | EPOLLRDHUP | EPOLLET);
+      device_(context, event.attachment->name, memory_, *this) {
+  watch_socket();
   tasks_.spawn(serve_messages());
+}
+
+Connection::~Connection() { set_socket_held(false); }
+
+void Connection::keep_attachment() {
+  device_.keep_attachment();
+  keeper_.reset();
 }
 
 bool Connection::is_disconnected() const { return close_cause_ || is_socket_peer_closed(socket_.get()); }
@@ -92,8 +97,15 @@ Task<> Connection::serve_messages() {
       co_await readable_.wait();
       continue;
     }
+    set_socket_held(false);
     const Status status = message.ok() ? co_await handle_message(**message) : message.status();
     if (!status.ok()) co_return device_.fail(absl::IsCancelled(status) ? absl::OkStatus() : status);
+    // QEMU ends the creation and the stop of a device with these.
+    const MessageType type = (*message)->header.type;
+    if (!device_.is_running() &&
+        (type == MessageType::kGetConfig || type == MessageType::kSetConfig || type == MessageType::kGetRingBase)) {
+      set_socket_held(true);
+    }
     co_await sleep_for(loop_, 1us);  // The other volumes run between the messages of a burst.
   }
 }
@@ -113,7 +125,9 @@ Task<Status> Connection::handle_message(Message& message) {
     case MessageType::kGetRingBase:
       co_return co_await stop_queue(message);
     case MessageType::kGetInflightRegion:
-      co_return send_inflight_region(message);
+      co_return send_inflight_region(socket_.get(), message);
+    case MessageType::kAdoptSocket:
+      co_return adopt_socket(message);
     case MessageType::kSetLogBase:
       FEDPOOL_CO_RETURN_IF_ERROR(set_dirty_log(message));
       co_return send_reply(message, get_object_bytes(uint64_t{0}));
@@ -162,8 +176,8 @@ Status Connection::apply_setting(Message& message) {
   }
 }
 
-Status Connection::send_reply(const Message& request, ByteSpan payload, std::span<const int> descriptors) {
-  return send_message(socket_.get(), {request.header.type, kVersion | kFlagReply}, payload, descriptors);
+Status Connection::send_reply(const Message& request, ByteSpan payload) {
+  return vhost::send_reply(socket_.get(), request, payload);
 }
 
 Status Connection::send_config(const Message& request) {
@@ -177,15 +191,29 @@ Status Connection::send_config(const Message& request) {
       request, to_bytes(request.payload.substr(0, sizeof(*header)) + space.substr(header->offset, header->size_bytes)));
 }
 
-Status Connection::send_inflight_region(const Message& request) {
-  if (!request.get_value<FileRange>()) return make_message_error(request);
-  const FileDescriptor file(memfd_create("fedpool-inflight", MFD_CLOEXEC));
-  if (!file.is_open() || ftruncate(file.get(), kAnnouncedRegionBytes) != 0) {
-    return absl::ErrnoToStatus(errno, "cannot create the inflight region");
-  }
-  std::string payload = request.payload;
-  payload.replace(0, sizeof(FileRange), to_text(get_object_bytes(FileRange{.size_bytes = kAnnouncedRegionBytes})));
-  return send_reply(request, to_bytes(payload), std::array{file.get()});
+// The helper keeps its copy until the reply, so that the socket survives the end of this gateway at any time.
+Status Connection::adopt_socket(Message& message) {
+  if (message.descriptors.empty() || protocol_features_) return make_message_error(message);
+  socket_watch_.reset();
+  const FileDescriptor helper_socket = std::exchange(socket_, std::move(message.descriptors.front()));
+  if (message.descriptors.size() > 1) backend_channel_ = std::move(message.descriptors[1]);
+  struct stat attributes{};
+  if (fstat(socket_.get(), &attributes) != 0 || !S_ISSOCK(attributes.st_mode)) return make_message_error(message);
+  watch_socket();
+  set_socket_held(true);
+  return vhost::send_reply(helper_socket.get(), message, {});
+}
+
+void Connection::watch_socket() {
+  socket_watch_
+      .emplace(loop_, socket_.get(),
+               [this](uint32_t events) { events == EPOLLIN ? readable_.notify_all() : device_.fail(absl::OkStatus()); })
+      .set_events(EPOLLIN | EPOLLRDHUP | EPOLLET);
+}
+
+void Connection::set_socket_held(bool is_held) {
+  if (!keeper_ || std::exchange(is_socket_held_, is_held) == is_held) return;
+  is_held ? keeper_->hold_socket(get_id(), path_, socket_, backend_channel_) : keeper_->release_socket(get_id());
 }
 
 // The file of a guest that has started under 0.5.0 grows too.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/linux/event_loop.h"
+#include "vhost/attachment.h"
 #include "vhost/block_device.h"
 #include "vhost/mapped_file.h"
 #include "vhost/message.h"
@@ -12,11 +13,12 @@ class Connection final : private DeviceTransport {
  public:
   // `destroy` is called from the event loop when the connection has ended, with the cause or OK, and must destroy it.
   // The runtime of `context` must be an EventLoop.
-  Connection(const DeviceContext& context, const ExportName& name, FileDescriptor socket,
-             std::function<void(Status)> destroy);
+  Connection(const DeviceContext& context, SocketEvent event, std::function<void(Status)> destroy);
+  ~Connection() override;
 
   [[nodiscard]] bool is_disconnected() const override;
-  void keep_attachment() { device_.keep_attachment(); }
+  // Call before the destruction if the gateway stops.
+  void keep_attachment();
 
  private:
   struct QueueSettings {
@@ -40,9 +42,11 @@ class Connection final : private DeviceTransport {
   Task<Status> handle_message(Message& message);
   // For the messages without a reply of their own.
   Status apply_setting(Message& message);
-  Status send_reply(const Message& request, ByteSpan payload, std::span<const int> descriptors = {});
+  Status send_reply(const Message& request, ByteSpan payload);
   Status send_config(const Message& request);
-  Status send_inflight_region(const Message& request);
+  Status adopt_socket(Message& message);
+  void watch_socket();
+  void set_socket_held(bool is_held);
   Status set_inflight_region(const Message& message);
   Task<Status> stop_queue(const Message& request);
   Status set_features(const Message& message);
@@ -56,6 +60,9 @@ class Connection final : private DeviceTransport {
 
   EventLoop& loop_;
   FileDescriptor socket_;  // It closes after the device has stopped.
+  std::string path_;
+  std::shared_ptr<SocketKeeper> keeper_;
+  bool is_socket_held_ = false;
   FileDescriptor backend_channel_;
   MessageReader reader_;
   uint64_t features_ = 0;
@@ -69,7 +76,7 @@ class Connection final : private DeviceTransport {
   std::optional<Status> close_cause_;
   Timer destroy_timer_;
   Condition readable_{loop_};
-  DescriptorWatch socket_watch_;
+  std::optional<DescriptorWatch> socket_watch_;
   BlockDevice device_;
   TaskScope tasks_;
 };

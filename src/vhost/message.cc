@@ -1,9 +1,12 @@
 #include "vhost/message.h"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <array>
+
+#include "vhost/guest_record.h"
 
 namespace fedpool::vhost {
 namespace {
@@ -71,6 +74,22 @@ Status send_message(int socket, MessageHeader header, ByteSpan payload, std::spa
     return absl::OkStatus();
   }
   return absl::ErrnoToStatus(errno, "cannot send a message");
+}
+
+Status send_reply(int socket, const Message& request, ByteSpan payload, std::span<const int> descriptors) {
+  return send_message(socket, {request.header.type, kVersion | kFlagReply}, payload, descriptors);
+}
+
+Status send_inflight_region(int socket, const Message& request) {
+  if (!request.get_value<FileRange>())
+    return absl::InvalidArgumentError("a request for the inflight region is too short");
+  const FileDescriptor file(memfd_create("fedpool-inflight", MFD_CLOEXEC));
+  if (!file.is_open() || ftruncate(file.get(), kAnnouncedRegionBytes) != 0) {
+    return absl::ErrnoToStatus(errno, "cannot create the inflight region");
+  }
+  std::string payload = request.payload;
+  payload.replace(0, sizeof(FileRange), to_text(get_object_bytes(FileRange{.size_bytes = kAnnouncedRegionBytes})));
+  return send_reply(socket, request, to_bytes(payload), std::array{file.get()});
 }
 
 }  // namespace fedpool::vhost

@@ -40,5 +40,8 @@ class MessageReader {
 
 // Never blocks: a peer that leaves a socket buffer of messages unread causes an error. Sets header.payload_bytes.
 Status send_message(int socket, MessageHeader header, ByteSpan payload, std::span<const int> descriptors = {});
+Status send_reply(int socket, const Message& request, ByteSpan payload, std::span<const int> descriptors = {});
+// Answers kGetInflightRegion with a new file.
+Status send_inflight_region(int socket, const Message& request);
 
 }  // namespace fedpool::vhost

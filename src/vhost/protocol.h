@@ -36,6 +36,8 @@ enum class MessageType : uint32_t {
   kSetConfig = 25,
   kGetInflightRegion = 31,
   kSetInflightRegion = 32,
+  // Not vhost-user's. From a SocketKeeper's helper: the connection continues on the passed socket.
+  kAdoptSocket = 0xFED0'0001,
 };
 
 // On the backend channel.

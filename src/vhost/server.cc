@@ -20,7 +20,7 @@ Server::~Server() {
 }
 
 void Server::handle_event(SocketEvent event) {
-  auto& [attachment, socket] = event;
+  const auto& [attachment, socket, keeper] = event;
   // The same front end may have closed one of these, and two devices must not use its rings.
   entries_.remove_if([&](const Entry& entry) {
     return entry.attachment == attachment && (!socket.is_open() || entry.connection->is_disconnected());
@@ -29,7 +29,7 @@ void Server::handle_event(SocketEvent event) {
   const bool is_full =
       std::ranges::count(entries_, attachment, &Entry::attachment) >= ptrdiff_t{kMaxConnectionsPerSocket};
   const auto entry = entries_.emplace(entries_.end());
-  entry->attachment = std::move(attachment);
+  entry->attachment = attachment;
   const auto destroy = [this, entry](const Status& cause) {  // Its last statement destroys the captures.
     if (!cause.ok() && close_log_.try_acquire(context_.runtime.get_time())) {
       log_warning("closing a vhost-user connection to export={}: {}", entry->attachment->name.to_string(),
@@ -38,7 +38,7 @@ void Server::handle_event(SocketEvent event) {
     entries_.erase(entry);
   };
   if (is_full) return destroy(absl::ResourceExhaustedError("the socket has too many connections"));
-  entry->connection = std::make_unique<Connection>(context_, entry->attachment->name, std::move(socket), destroy);
+  entry->connection = std::make_unique<Connection>(context_, std::move(event), destroy);
 }
 
 }  // namespace fedpool::vhost

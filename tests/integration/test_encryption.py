@@ -160,6 +160,16 @@ def test_vhost_user_shares_the_plaintext_with_nbd(fleet: Fleet) -> None:
     assert count_disks_with(fleet, MARKER) == 0
 
 
+def test_log_names_the_key_for_which_a_guest_waits(fleet: Fleet) -> None:
+    fleet.connect_volume("db/disk", "host").pwrite(MARKER_BLOCK, 0)
+    path = fleet.directory / "vhost.sock"
+    fleet.add_gateway("other", key_command=write_key_program(fleet, "other"), vhost_user=f"db/disk={path}")
+    wait_for_listener(path)
+    with ExitStack() as stack:
+        FrontEnd(stack).connect(path)
+        wait_until(lambda: "has failed: cat: " in fleet.read_log("other"), "the key program's error")
+
+
 def test_gateway_without_the_key_refuses_the_attachment_and_creates_none(fleet: Fleet) -> None:
     with connect_libnbd(fleet.get_uri("db/disk", "host")) as handle:
         handle.pwrite(MARKER_BLOCK, 0)

@@ -5,7 +5,7 @@ import mmap
 import os
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -109,6 +109,38 @@ def test_source_does_not_replay_its_write(
     assert guest.wait_for_status(status_address) == STATUS_IO_ERROR
     assert read_first_byte(fleet) == b"c"
     assert run_write(migrated, b"d") == 0
+
+
+def test_guest_of_the_previous_release_survives_the_upgrade(
+    fleet: Fleet, stack: ExitStack, binary: Path, get_release_binary: Callable[[str], Path]
+) -> None:
+    fleet.cli.run("volume", "set", VOLUME, "--exclusive")
+    fleet.stop_processes("source")
+    fleet.nodes["source"].binary = get_release_binary("0.5.0")
+    start_gateway(fleet, "source")
+    guest = FrontEnd(stack, queue_count=2)
+    guest.start_device(get_path(fleet, "source"))
+    guest.write_bytes(0, b"a" * BLOCK_BYTES)
+    fleet.pause_processes("r0s0", "r1s0")
+    status_address = start_write(guest, b"b")
+    assert guest.wait_for_status(guest.start_request(Request.FLUSH, 0, [], head=4)) == 0
+    fleet.kill_processes("source")
+    fleet.resume_processes("r0s0", "r1s0")
+    fleet.nodes["source"].binary = binary
+    start_gateway(fleet, "source")
+    guest.start_device(get_path(fleet, "source"))
+    assert guest.wait_for_status(status_address) == 0
+    assert read_first_byte(fleet) == b"b"
+
+    # The guest can also migrate to a gateway that is not upgraded yet.
+    fleet.stop_processes("destination")
+    fleet.nodes["destination"].binary = get_release_binary("0.5.0")
+    start_gateway(fleet, "destination")
+    guest.start_logging()
+    guest.stop_device()
+    migrated = guest.copy_guest()
+    migrated.start_device(get_path(fleet, "destination"))
+    assert run_write(migrated, b"c") == 0
 
 
 def test_migrated_guest_waits_for_its_own_volume(fleet: Fleet, guest: FrontEnd) -> None:
@@ -258,6 +290,42 @@ def test_claim_of_a_closed_connection_is_void(fleet: Fleet, stack: ExitStack) ->
     fleet.resume_processes(manager)
     time.sleep(2)
     fleet.connect_volume(VOLUME).pwrite(b"b" * BLOCK_BYTES, 0)
+
+
+def test_stopped_device_keeps_its_socket_through_restarts(fleet: Fleet, holder: FrontEnd) -> None:
+    holder.stop_device()
+    for _ in range(2):
+        fleet.kill_processes("source")
+        start_gateway(fleet, "source")
+        time.sleep(1)
+    holder.start_device()
+    assert run_write(holder, b"b") == 0
+    fleet.kill_processes("source")
+    assert holder.socket.recv(1) == b""
+
+
+def test_socket_closes_when_its_device_starts_without_a_gateway(fleet: Fleet, guest: FrontEnd) -> None:
+    guest.stop_device()
+    guest.reset_device()
+    guest.get_capacity_bytes()
+    time.sleep(0.1)
+    fleet.kill_processes("source")
+    with pytest.raises(ConnectionError):
+        guest.start_device()
+    assert guest.get_inflight_file() > 0, "the socket has closed before the memory table"
+
+
+def test_waiting_writes_delay_no_read(fleet: Fleet, stack: ExitStack) -> None:
+    fleet.add_gateway("small", memory_limit="4MiB", vhost_user=f"{VOLUME}={get_path(fleet, 'small')}")
+    wait_for_listener(get_path(fleet, "small"))
+    guest = FrontEnd(stack)
+    guest.start_device(get_path(fleet, "small"))
+    guest.write_bytes(0, b"a" * BLOCK_BYTES)
+    fleet.kill_processes("r2s0")
+    writes = [guest.start_request(Request.WRITE, n << 20, [(2 * DATA_ADDRESS, 1 << 20)], 4 * n) for n in (1, 2, 3)]
+    assert guest.read_bytes(0, BLOCK_BYTES) == b"a" * BLOCK_BYTES
+    fleet.start_processes("r2s0")
+    assert list(map(guest.wait_for_status, writes)) == [0, 0, 0]
 
 
 def test_connection_without_a_handshake_gets_its_replies(fleet: Fleet, stack: ExitStack) -> None:

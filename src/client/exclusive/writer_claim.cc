@@ -19,6 +19,8 @@ constexpr Duration kHandoverTimeout = 10s;
 constexpr Duration kReconnectionTimeout = 3s;
 constexpr Duration kMinClaimInterval = 10ms;
 constexpr Duration kMaxClaimInterval = 500ms;
+// Leaves time for an attempt through a relay within kHandoverTimeout.
+constexpr Duration kQueryTimeout = 2s;
 constexpr Duration kReportTimeout = 10s;
 constexpr Duration kReportRetryDelay = 1s;
 
@@ -185,7 +187,9 @@ void WriterClaim::start_report() {
 // The QUERY keeps the volume writable for the next NBD client on this host while no manager answers.
 Task<> WriterClaim::report_holder() {
   for (;; co_await sleep_for(runtime_, kReportRetryDelay)) {
-    Status status = co_await call_manager(Request::QUERY, nullptr, kReportTimeout);
+    const Duration query_timeout =
+        pool_.get_endpoint().get_round_trip().extend_delay(kQueryTimeout, rpc::kTimeoutRoundTripCount);
+    Status status = co_await call_manager(Request::QUERY, nullptr, query_timeout);
     if (const uint64_t claim_count = sent_claim_count_;
         status.ok() && claim_count > decided_claim_count_ && !finished_ids_.empty() && record_.holder().empty()) {
       status = co_await call_manager(Request::YIELD, nullptr, kReportTimeout);
@@ -228,7 +232,14 @@ Task<Status> WriterClaim::call_manager(Request::Action action, const Claimant* c
     request.set_has_migrated(*claimant->state == ClaimState::kMigrated);
     request.set_activity(claimant->activity);
   }
-  const Result<Request::Response> response = co_await manager_->call_leader(std::move(request), timeout);
+  const Address relay_address = pool_.get_relay_address();
+  request.set_requests_relay(!relay_address.empty());
+  Result<Request::Response> response;
+  if (relay_address.empty()) {
+    response = co_await manager_->call_leader(std::move(request), timeout);
+  } else {
+    response = co_await pool_.get_endpoint().call(relay_address, request, std::min(timeout, kReportTimeout));
+  }
   if (response.ok()) merge_record(response->writer());
   if (absl::IsUnavailable(response.status())) pool_.request_layout();  // The voters may have changed.
   co_return response.status();

@@ -183,7 +183,10 @@ Task<traffic::TrafficReporter::Receipt> PoolSession::send_report(proto::ReportTr
     }
     manager_address_ = response.ok() ? response->manager_address() : "";
     if (!response.ok() || response->layout_revision() > layout_.revision()) context_.request_layout();
-    if (manager_address_ == address) co_return *response;
+    if (manager_address_ == address) {
+      needs_relay_ = false;
+      co_return *response;
+    }
     if (!manager_address_.empty()) relay_address_ = address;
   }
   co_return co_await send_through_relay(std::move(report));
@@ -199,6 +202,7 @@ Task<traffic::TrafficReporter::Receipt> PoolSession::send_through_relay(proto::R
     const auto response = co_await endpoint.call(
         address, report, endpoint.get_round_trip().extend_delay(kReportTimeout, 2 * rpc::kTimeoutRoundTripCount));
     relay_address_ = response.ok() ? address : "";
+    needs_relay_ = response.ok();
     if (response.ok()) co_return *response;
   }
   co_return std::nullopt;

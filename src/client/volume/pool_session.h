@@ -44,6 +44,8 @@ class PoolSession {
   [[nodiscard]] uint64_t get_persistent_id() const { return context_.gateway.persistent_id; }
   // Whether the latest refresh of the layout has not found the pool.
   [[nodiscard]] bool is_unlisted() const { return context_.is_unlisted; }
+  // The server that has relayed the latest report to the manager. Empty if that needed none, or has failed.
+  [[nodiscard]] Address get_relay_address() const { return needs_relay_ ? relay_address_ : Address(); }
   void request_layout() const { context_.request_layout(); }
   // A layout from the members lacks the shards of which none was reachable.
   Task<Result<ShardLocator*>> wait_for_locator(uint32_t shard_index, TimePoint deadline);
@@ -81,7 +83,8 @@ class PoolSession {
   BulkWindow write_window_{get_runtime()};
   CongestionWindow congestion_window_{get_runtime(), context_.gateway.endpoint.get_round_trip()};
   Address manager_address_;
-  Address relay_address_;               // The last server that has named the manager or relayed a report.
+  Address relay_address_;  // The last server that has named the manager or relayed a report.
+  bool needs_relay_ = false;
   Throttle late_server_search_{500ms};  // It visits every shard, and each attachment causes a report.
   std::vector<ServerId> late_server_ids_;
   TimePoint next_error_log_time_ = TimePoint::min();

@@ -102,6 +102,16 @@ TEST_F(ExclusiveVolume, PassesToWaitingGatewayAfterLastWriterFinishes) {
   EXPECT_THAT(write_byte(0, 3), has_error(StatusCode::kPermissionDenied, "held by gateway gateway-1"));
 }
 
+TEST_F(ExclusiveVolume, PassesOnFromGatewayThatCannotReachTheManager) {
+  get_volume(0).add_connection();
+  get_volume(0).add_writer();
+  ASSERT_OK(write_byte(0, 1));
+  cluster_.get_network().partition({&get_gateway(0).get_process()}, {&cluster_.find_manager(pool_id_)->get_process()});
+  cluster_.advance_time(20s);
+  get_volume(0).remove_writer(/*has_finished=*/true);
+  EXPECT_OK(write_byte(1, 2));
+}
+
 TEST_F(ExclusiveVolume, KeepsHolderThroughRestartsAndMoves) {
   ASSERT_OK(write_byte(0, 1));
   get_gateway(0).crash();

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include "base/log.h"
+#include "base/name_list.h"
 #include "base/quantity.h"
 #include "cli/commands.h"
 #include "cli/session.h"
@@ -10,7 +12,26 @@ namespace {
 
 constexpr Duration kDrainPollInterval = 1s;
 
-Task<Status> list_servers(Session session) { co_return session.print_result(co_await session.admin.list_servers()); }
+// An outdated server cannot report that the others refuse it, and may list itself as up.
+void warn_of_outdated_servers(const std::vector<proto::ServerRecord>& servers) {
+  constexpr size_t kMaxListedNameCount = 8;
+  uint32_t highest_version = 0;
+  for (const proto::ServerRecord& record : servers)
+    highest_version = std::max(highest_version, record.offer().max_protocol_version());
+  std::vector<std::string> names;
+  for (const proto::ServerRecord& record : servers) {
+    if (record.offer().max_protocol_version() < highest_version) names.push_back(record.server().name());
+  }
+  if (names.empty()) return;
+  log_warning("upgrade {}; protocol version {} waits for these servers, or has started and excludes them",
+              format_name_list(names, kMaxListedNameCount), highest_version);
+}
+
+Task<Status> list_servers(Session session) {
+  const Result<std::vector<proto::ServerRecord>> servers = co_await session.admin.list_servers();
+  if (servers.ok()) warn_of_outdated_servers(*servers);
+  co_return session.print_result(servers);
+}
 
 Result<admin::ServerSelection> get_selection(const Arguments& arguments) {
   admin::ServerSelection selection{arguments.get_items("NAME"), arguments.get_text("--rack"),

@@ -277,8 +277,9 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
       if (!(*volume)->lacks_cipher()) co_return absl::OkStatus();
       auto cipher = co_await encryption::open_cipher(gateway_.runtime, gateway_.endpoint, directory_, key_service_,
                                                      lookup.pool->get_layout(), *lookup.volume, request_timeout_);
-      if (cipher.ok()) (*volume)->set_cipher(*std::move(cipher));
-      co_return cipher.status();
+      FEDPOOL_CO_RETURN_IF_ERROR(cipher.status());
+      (*volume)->set_cipher(*std::move(cipher));
+      co_return absl::OkStatus();
     };
     const auto key_calls = key_calls_.acquire_value(volume->get());
     if (!*key_calls) key_calls->emplace(gateway_.runtime);

@@ -105,6 +105,7 @@ def is_gate_open(fleet: Fleet) -> bool:
 
 def upgrade_absent_server(fleet: Fleet, binary: Path) -> None:
     assert_throughout(lambda: not is_gate_open(fleet), "the version gate to wait for the absent server", 5)
+    assert f"upgrade {ABSENT_SERVER};" in fleet.cli.run_unchecked("server", "list").stderr
     upgrade_processes(fleet, binary, ABSENT_SERVER)
     wait_until(lambda: is_gate_open(fleet), "the version gate")
     wait_for_healthy_pools(fleet)

@@ -7,3 +7,6 @@
 - **Fix:** Gossip refuses such a sender too, and logs its name. The server is then not listed, or listed as down if it
   was known.
 - **Test:** `Upgrade.GateWaitsForAServerThatIsDownUntilItIsRemovedAndThenRefusesIt`.
+- **Remainder:** the same tester showed that a removed server that returns with 0.5.0 never exits. That program logs no refusal
+  of a call or datagram, and lists itself as up to a command that joins through it. `server list` now names each server below
+  the highest protocol version. The server drains and exits once it is upgraded.

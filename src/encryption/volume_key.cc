@@ -72,7 +72,7 @@ Task<Result<std::unique_ptr<BlockCipher>>> open_cipher(Runtime& runtime, rpc::En
   const std::string prefix = fmt::format("volume {}/{} is encrypted, and ", pool.name(), volume.name());
   if (keys == nullptr) co_return absl::FailedPreconditionError(prefix + "this gateway has no --key-command");
   const std::string key_id = make_unique_volume_id(PoolId{pool.pool_id()}, VolumeId{volume.volume_id()});
-  const std::string pool_name = pool.name();
+  std::string pool_name = pool.name();
   const auto add_prefix = [&](const Status& status) {
     return add_tenant_message(Status(status.code(), prefix + get_message(status)),
                               prefix + "the key service has failed; the gateway's log has the cause");
@@ -94,7 +94,7 @@ Task<Result<std::unique_ptr<BlockCipher>>> open_cipher(Runtime& runtime, rpc::En
   // The layout may be older than the registration of a key that is missing by now.
   if (key_check == 0) FEDPOOL_CO_RETURN_IF_ERROR(co_await call_manager());
   if (key_check == 0) {
-    Status status = co_await check_key_service(directory, *keys, pool_name);
+    Status status = co_await check_key_service(directory, *keys, std::move(pool_name));
     if (status.ok()) status = co_await keys->create_key(key_id);
     if (!status.ok()) co_return add_prefix(status);
   }

@@ -91,10 +91,11 @@ def check_stopped_state(fleet: Fleet, expected: ExpectedState, needs_recovery: b
 
 
 @pytest.mark.parametrize("archive_path", STATE_ARCHIVE_PATHS, ids=lambda path: path.name)
-def test_opens_a_stored_state_on_other_hosts(loopback_fleet: Fleet, archive_path: Path) -> None:
+def test_opens_a_stored_state_on_other_hosts(fleet: Fleet, archive_path: Path) -> None:
+    """The hosts are simulated, because all runs of an archive have the same server IDs, which name shared memory."""
     # The only survivor of a majority has no evidence for its disk on another host.
     needs_recovery = "removed_majority" in archive_path.name
-    check_stopped_state(loopback_fleet, stored_states.load_archive(loopback_fleet, archive_path), needs_recovery)
+    check_stopped_state(fleet, stored_states.load_archive(fleet, archive_path), needs_recovery)
 
 
 @pytest.mark.parametrize("state_name", stored_states.STATES)

@@ -98,7 +98,7 @@ struct Problem {
       text = "; the repair starts after the grace period";
     }
     if (unreadable_count == 0) return text;
-    return fmt::format("{}; {} cannot be repaired without a read quorum", text,
+    return fmt::format("{}; the repair of {} cannot end without a read quorum", text,
                        format_count(unreadable_count, "shard"));
   }
 

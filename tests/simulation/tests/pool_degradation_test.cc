@@ -32,7 +32,7 @@ TEST(Degradation, RepairWithoutAReadQuorumIsNotInProgress) {
   for (const int index : {0, 1}) cluster.get_server(initial.members(index)).pause();
   cluster.advance_time(1min);
   const std::string reasons = fmt::to_string(fmt::join(cluster.get_pool_status(pool_id).reasons(), " | "));
-  EXPECT_THAT(reasons, testing::HasSubstr("1 shard cannot be repaired without a read quorum"));
+  EXPECT_THAT(reasons, testing::HasSubstr("the repair of 1 shard cannot end without a read quorum"));
   EXPECT_THAT(reasons, testing::Not(testing::HasSubstr("in progress")));
 }
 

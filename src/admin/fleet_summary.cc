@@ -73,6 +73,18 @@ uint64_t compute_metadata_shortfall(const std::vector<proto::RackSummary>& racks
   return lost_bytes - std::min(lost_bytes, std::reduce(amounts.begin() + max_copies - 1, amounts.end()));
 }
 
+// Sums over racks presume small shards. Returns whether too few of `racks` have servers, of their mean size, that hold
+// the largest shard of `pool`.
+bool has_oversized_shard(const proto::PoolStatus& pool, const std::vector<proto::RackSummary>& racks) {
+  const auto count_racks = [&](uint64_t min_server_bytes) {
+    return std::ranges::count_if(racks, [&](const proto::RackSummary& rack) {
+      const double usable_bytes = kMaxGrantedFraction * static_cast<double>(get_usable_bytes(rack));
+      return usable_bytes > static_cast<double>(min_server_bytes) * rack.up_count();
+    });
+  };
+  return count_racks(pool.max_shard_bytes()) < std::min<int64_t>(get_granted_target(pool).copies(), count_racks(0));
+}
+
 // Assesses the loss of the rack that has the most of `resource`.
 RackLossAssessment assess_largest_rack(const ClusterStatus& status, const Resource& resource) {
   std::vector<proto::RackSummary> racks = status.racks;
@@ -103,6 +115,12 @@ std::vector<std::string> list_shortfalls(const ClusterStatus& status, const std:
   if (missing_iops > 0) shortfalls.push_back(format_count(missing_iops) + " IOPS");
   const uint64_t missing_metadata_bytes = compute_metadata_shortfall(racks, lost_metadata_bytes, max_copies);
   if (missing_metadata_bytes > 0) shortfalls.push_back(format_size(missing_metadata_bytes) + " of metadata space");
+  const auto oversized =
+      std::ranges::find_if(status.pools, [&](const auto& pool) { return has_oversized_shard(pool, racks); });
+  if (missing_bytes == 0 && oversized != status.pools.end()) {
+    shortfalls.push_back(fmt::format("servers for a shard of {} of pool {}", format_size(oversized->max_shard_bytes()),
+                                     oversized->name()));
+  }
   return shortfalls;
 }
 

@@ -2,6 +2,7 @@
 
 // The two encodings of the shards of a proto::VolumeSegment.
 
+#include <optional>
 #include <vector>
 
 #include "replication/layout.pb.h"
@@ -11,6 +12,11 @@ namespace fedpool::replication {
 std::vector<uint32_t> list_shard_indices(const proto::VolumeSegment& segment);
 // Returns the shards in which the volume has a stripe. Sorted.
 std::vector<uint32_t> list_volume_shards(const proto::VolumeLayout& volume);
+
+// Release 0.5.0 let a volume exceed the block addresses of a shard, and its gateways refused such a layout as a whole.
+// Returns the longest prefix of `volume` that has addresses, or nullopt if that is all of it. The rest was never
+// written.
+std::optional<proto::VolumeLayout> find_addressable_prefix(const proto::VolumeLayout& volume);
 
 bool has_unexpired_snapshot(const proto::VolumeLayout& volume);
 

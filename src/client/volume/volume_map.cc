@@ -12,7 +12,11 @@
 
 namespace fedpool::client {
 
-Result<VolumeMap> VolumeMap::create(const proto::VolumeLayout& layout) {
+Result<VolumeMap> VolumeMap::create(const proto::VolumeLayout& full_layout) {
+  const std::optional<proto::VolumeLayout> prefix = replication::find_addressable_prefix(full_layout);
+  // A clone needs an address for each block of its source.
+  const bool uses_prefix = prefix && prefix->size_bytes() >= full_layout.source().size_bytes();
+  const proto::VolumeLayout& layout = uses_prefix ? *prefix : full_layout;
   Status invalid = absl::InternalError(
       fmt::format("volume '{}' has an invalid layout: size_bytes={} stripe_blocks={} segment_count={}", layout.name(),
                   layout.size_bytes(), layout.stripe_blocks(), layout.segments_size()));

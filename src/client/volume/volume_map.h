@@ -19,7 +19,8 @@ struct ShardRange {
 // Translates the block indices of a volume to shards.
 class VolumeMap {
  public:
-  static Result<VolumeMap> create(const proto::VolumeLayout& layout);
+  // Omits what replication::find_addressable_prefix() omits.
+  static Result<VolumeMap> create(const proto::VolumeLayout& full_layout);
 
   [[nodiscard]] uint64_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] uint64_t get_stripe_blocks() const { return stripe_blocks_; }

@@ -74,6 +74,14 @@ Status check_free_space(const ReplicatedState& state, uint64_t added_bytes, uint
                   format_size(added_bytes), state.get_header().name(), format_size(held_bytes)));
 }
 
+Status check_free_addresses(const ReplicatedState& state, uint64_t added_bytes, uint64_t addressable_bytes) {
+  if (added_bytes <= addressable_bytes) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the volume needs {} more, but would exceed 16 TiB in the shards that have it; raise the --capacity "
+                  "of pool {} by {}",
+                  format_size(added_bytes), state.get_header().name(), format_size(added_bytes - addressable_bytes)));
+}
+
 // Returns, by shard_index, the allocated bytes once `volume` is created or has replaced its stored layout.
 std::vector<uint64_t> compute_allocated_bytes(const ReplicatedState& state, const proto::VolumeLayout& volume) {
   std::vector<uint64_t> allocated_bytes = state.get_allocated_bytes();
@@ -127,6 +135,8 @@ Status add_grown_volume(const ReplicatedState& state, const DeviceIops& device_i
       state.get_header().has_previous_target() && std::reduce(free_bytes.begin(), free_bytes.end()) < added_bytes;
   if (may_exceed_plan) free_bytes = get_free_bytes(state, may_exceed_plan);
   FEDPOOL_RETURN_IF_ERROR(check_free_space(state, added_bytes, std::reduce(free_bytes.begin(), free_bytes.end())));
+  free_bytes = limit_to_free_addresses(volume, std::move(free_bytes));
+  FEDPOOL_RETURN_IF_ERROR(check_free_addresses(state, added_bytes, std::reduce(free_bytes.begin(), free_bytes.end())));
   grow_volume(volume, size_bytes, select_volume_shards(state, device_iops, volume, added_bytes, std::move(free_bytes)));
   std::vector<uint64_t> allocated_bytes = compute_allocated_bytes(state, volume);
   for (size_t index = 0; index < allocated_bytes.size(); ++index) {
@@ -370,11 +380,12 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
         state.get_header().name(), request.name(), format_size(volume->size_bytes()), format_size(*size_bytes)));
   }
   proto::PoolCommand command;
-  if (*size_bytes == volume->size_bytes()) return command;
+  const proto::VolumeLayout addressable = replication::find_addressable_prefix(*volume).value_or(*volume);
+  if (*size_bytes == addressable.size_bytes()) return command;
   FEDPOOL_RETURN_IF_ERROR(check_no_rollback(state.get_header().name(), *volume));
   add_event(command, "volume_resized",
             fmt::format("resized volume {} to {}", request.name(), format_size(*size_bytes)));
-  FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, device_iops, *volume, *size_bytes, command));
+  FEDPOOL_RETURN_IF_ERROR(add_grown_volume(state, device_iops, addressable, *size_bytes, command));
   FEDPOOL_RETURN_IF_ERROR(fit_live_range(state, *command.mutable_volumes(0)));
   if (can_raise_grants || compute_excess_bytes(state, command).empty()) return command;
   FEDPOOL_RETURN_IF_ERROR(check_object_capacity(state, command));

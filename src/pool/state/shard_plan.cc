@@ -63,7 +63,9 @@ proto::ShardPlan plan_shards(uint64_t capacity_bytes, uint32_t ideal_shard_count
   uint64_t spare_bytes = capacity_bytes;
   for (const uint64_t size : sizes) spare_bytes -= size == 0 ? 0 : std::min(spare_bytes, std::max(size, ideal_bytes));
   if (ideal_shard_count > 2 * shard_count) {
-    const size_t final_count = std::min<size_t>(ideal_shard_count, shard_count + spare_bytes / ideal_bytes);
+    // Rounded up, because the old shards would otherwise take each of many small raises.
+    const size_t added_count = divide_rounding_up(spare_bytes / kBlockBytes * kBlockBytes, ideal_bytes);
+    const size_t final_count = std::min<size_t>(ideal_shard_count, shard_count + added_count);
     for (size_t index = 0; shard_count < final_count; ++index) {
       if (index == sizes.size()) sizes.push_back(0);
       if (sizes[index] > 0) continue;

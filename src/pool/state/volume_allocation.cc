@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/units.h"
+#include "replication/control_block.h"
 #include "replication/volume_layout.h"
 
 namespace fedpool::pool {
@@ -108,6 +109,17 @@ void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<u
     add_segment(indices, 1);
   }
   volume.set_size_bytes(size_bytes);
+}
+
+std::vector<uint64_t> limit_to_free_addresses(const proto::VolumeLayout& volume, std::vector<uint64_t> free_bytes) {
+  constexpr uint64_t kMaxPartBytes = replication::kControlBlockIndex * kBlockBytes;
+  static_assert(kMaxPartBytes % kMaxStripeBytes == 0, "no last stripe may cross the limit");
+  std::vector<uint64_t> part_bytes(free_bytes.size());
+  add_allocated_bytes(volume, part_bytes);
+  for (size_t index = 0; index < free_bytes.size(); ++index) {
+    free_bytes[index] = std::min(free_bytes[index], kMaxPartBytes - std::min(kMaxPartBytes, part_bytes[index]));
+  }
+  return free_bytes;
 }
 
 uint64_t compute_object_capacity(uint64_t object_count) {

@@ -19,6 +19,9 @@ uint64_t choose_stripe_bytes(uint64_t volume_bytes, uint64_t capacity_bytes, siz
 // more than they have free. The number of new segments is at most logarithmic in the size of a shard.
 void grow_volume(proto::VolumeLayout& volume, uint64_t size_bytes, std::vector<uint64_t> free_bytes);
 
+// Returns `free_bytes`, lowered to the block addresses that `volume` has left in each shard.
+std::vector<uint64_t> limit_to_free_addresses(const proto::VolumeLayout& volume, std::vector<uint64_t> free_bytes);
+
 // Each volume with a stripe in a shard is one object in the stores of its replicas, whose indexes hold one object per
 // 64 KiB. Returns the capacity that a grant needs for `object_count`; its first object is free.
 uint64_t compute_object_capacity(uint64_t object_count);

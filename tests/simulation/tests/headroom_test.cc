@@ -37,6 +37,16 @@ TEST(Headroom, IncludesTheSnapshotsInEachCopy) {
   EXPECT_THAT(admin::assess_rack_loss(status).shortfalls, testing::Contains(testing::HasSubstr("of capacity")));
 }
 
+TEST(Headroom, NeedsServersThatHoldTheLargestShard) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 2});
+  cluster.create_pool(kLaxPool);
+  cluster.advance_time(15s);
+  admin::ClusterStatus status = cluster.run_task(cluster.get_admin().get_cluster_status()).value();
+  EXPECT_THAT(admin::assess_rack_loss(status).shortfalls, testing::IsEmpty());
+  status.pools.front().set_max_shard_bytes(ServerHardware().device_bytes);
+  EXPECT_THAT(admin::assess_rack_loss(status).shortfalls, testing::Contains(testing::HasSubstr("servers for a shard")));
+}
+
 TEST(Headroom, HoldsIfOnlyAServerAboveTheLatencyTargetCanTakeTheCopy) {
   LoadedCluster cluster({.rack_count = 4,
                          .servers_per_rack = 1,

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/units.h"
+#include "replication/control_block.h"
 
 namespace fedpool::client {
 namespace {
@@ -38,6 +39,22 @@ TEST(VolumeMap, EveryRangeMapsToExactlyTheBlocksOfItsStripes) {
       ASSERT_EQ(actual, expected) << "begin=" << begin << " end=" << end;
     }
   }
+}
+
+TEST(VolumeMap, ServesWhatHasAddressesOfAVolumeWithOver16TiBInOneShard) {
+  proto::VolumeLayout layout = make_layout();
+  const VolumeMap earlier_map = *VolumeMap::create(layout);
+  proto::VolumeSegment& segment = *layout.add_segments();
+  segment.set_row_count(kAllBlocks.end / layout.stripe_blocks());
+  segment.add_shard_indices(1);
+  layout.set_size_bytes(layout.size_bytes() + kAllBlocks.end * kBlockBytes);
+
+  const VolumeMap map = VolumeMap::create(layout).value();
+  EXPECT_TRUE(earlier_map.is_prefix_of(map));
+  const uint64_t end_block = map.get_size_bytes() / kBlockBytes;
+  EXPECT_EQ(map.map_stripe({end_block - 1, end_block}).blocks.end, replication::kControlBlockIndex);
+  layout.mutable_source()->set_size_bytes(layout.size_bytes());
+  EXPECT_FALSE(VolumeMap::create(layout).ok());
 }
 
 TEST(VolumeMap, RefusesSizeBeyondItsSegments) {

@@ -8,6 +8,7 @@
 #include "pool/state/validation.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/config_transitions.h"
+#include "replication/control_block.h"
 #include "replication/volume_layout.h"
 #include "simulation/runtime/status_matchers.h"
 
@@ -122,6 +123,53 @@ TEST(ShardPlan, AddsNoShardThatWouldHaveNoCapacity) {
 TEST(ShardPlan, ShrinksOnlyFreeSpaceAndDropsUnplacedShards) {
   EXPECT_THAT(plan_shards(10 * kMiB, 2, {8 * kMiB, 0, kBlockBytes}).capacity_bytes(),
               ElementsAre(8 * kMiB, 0, 2 * kMiB));
+}
+
+TEST(ShardPlan, AddsShardsHoweverSmallTheStepsAre) {
+  constexpr uint64_t kIdealBytes = 64 * kMiB;
+  for (const uint64_t step_bytes : {kMiB, kIdealBytes - kMiB, kIdealBytes + kMiB}) {
+    Catalog catalog(step_bytes, 1);
+    ASSERT_OK(catalog.create_volume("disk", step_bytes));
+    for (uint64_t size_bytes = 2 * step_bytes; size_bytes < 12 * kIdealBytes; size_bytes += step_bytes) {
+      ASSERT_OK(catalog.set_capacity(size_bytes, divide_rounding_up(size_bytes, kIdealBytes)));
+      ASSERT_OK(catalog.resize_volume("disk", size_bytes));
+      ASSERT_THAT(catalog.get_state().get_plan().capacity_bytes(), Each(testing::Le(2 * kIdealBytes + step_bytes)));
+    }
+  }
+}
+
+TEST(VolumeAllocation, NoVolumeExceedsTheAddressesOfAShard) {
+  constexpr uint64_t kMaxPartBytes = replication::kControlBlockIndex * kBlockBytes;
+  Catalog catalog(20 * kTiB, 1);
+  EXPECT_THAT(catalog.create_volume("disk", 17 * kTiB), has_error(StatusCode::kFailedPrecondition, "exceed 16 TiB"));
+  ASSERT_OK(catalog.create_volume("disk", kMaxPartBytes - kBlockBytes));
+  ASSERT_OK(catalog.resize_volume("disk", kMaxPartBytes));
+  EXPECT_THAT(catalog.resize_volume("disk", kMaxPartBytes + kBlockBytes),
+              has_error(StatusCode::kFailedPrecondition, "exceed 16 TiB"));
+  ASSERT_OK(catalog.set_capacity(21 * kTiB, 10));
+  ASSERT_OK(catalog.resize_volume("disk", 17 * kTiB - 4 * kMiB));
+  EXPECT_EQ(count_shard_blocks(*catalog.get_state().find_volume("disk"), 0), replication::kControlBlockIndex);
+}
+
+TEST(VolumeAllocation, ResizeRepairsAVolumeThatExceedsTheAddressesOfAShard) {
+  Catalog catalog(18 * kTiB, 1);
+  ASSERT_OK(catalog.create_volume("disk", 15 * kTiB));
+  proto::PoolCommand resize_of_release_0_5_0;
+  proto::VolumeLayout& volume = *resize_of_release_0_5_0.add_volumes() = *catalog.get_state().find_volume("disk");
+  grow_volume(volume, 18 * kTiB, {3 * kTiB});
+  ASSERT_OK(catalog.commit_change(resize_of_release_0_5_0));
+  const proto::VolumeLayout prefix = replication::find_addressable_prefix(volume).value();
+
+  EXPECT_THAT(catalog.resize_volume("disk", 18 * kTiB), has_error(StatusCode::kResourceExhausted, "--capacity"));
+  ASSERT_OK(catalog.set_capacity(21 * kTiB, 10));
+  ASSERT_OK(catalog.resize_volume("disk", 18 * kTiB));
+  const proto::VolumeLayout& repaired = *catalog.get_state().find_volume("disk");
+  EXPECT_EQ(repaired.size_bytes(), 18 * kTiB);
+  EXPECT_FALSE(replication::find_addressable_prefix(repaired));
+  for (int index = 0; index < prefix.segments_size(); ++index) {
+    EXPECT_EQ(repaired.segments(index).SerializeAsString(), prefix.segments(index).SerializeAsString());
+  }
+  EXPECT_OK(catalog.set_capacity(18 * kTiB, 9));
 }
 
 TEST(VolumeAllocation, OnePercentOfAVolumeSpansEveryShard) {

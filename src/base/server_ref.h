@@ -34,8 +34,9 @@ inline bool has_same_address_and_host(const proto::ServerRef& left, const proto:
 }
 
 // Whether `successor` is the server `former` with another disk. A namesake on another host may be a new server, beside
-// which the disk of `former` is intact.
+// which the disk of `former` is intact. A renamed disk may have swapped names with that one.
 inline bool has_replaced_disk(const proto::ServerRef& successor, const proto::ServerRef& former) {
+  if (successor.is_renamed()) return false;
   if (successor.server_id() == former.server_id() || successor.name() != former.name()) return false;
   if (successor.host_id() != 0 && former.host_id() != 0) return successor.host_id() == former.host_id();
   return !former.address().empty() && successor.address() == former.address();

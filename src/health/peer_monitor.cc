@@ -333,7 +333,8 @@ class HeartbeatMonitor final : public PeerMonitor {
     const TimePoint start_time = runtime_.get_time();
     const auto response = co_await endpoint_.call(address, request, kHeartbeatTimeout);
     const bool is_answered = response.ok() && response->state().server_id() == request.recipient_id();
-    const bool is_successor = response.ok() && !is_answered && response->name() == peer.state.server.name();
+    const bool is_successor = response.ok() && !is_answered && response->name() == peer.state.server.name() &&
+                              !response->state().is_renamed();
     if (address != peer.state.server.address()) {
       if (is_successor && peer.is_silent) record_successor(peer, address, response->state());
       if (!is_answered || (peer.is_reachable && !peer.is_silent)) co_return;
@@ -436,6 +437,7 @@ class HeartbeatMonitor final : public PeerMonitor {
     heartbeat.set_incarnation(to_number(local_.state.incarnation));
     heartbeat.set_host_id(local_.state.server.host_id());
     heartbeat.set_host_record_id(local_.state.server.host_record_id());
+    heartbeat.set_is_renamed(local_.state.server.is_renamed());
     heartbeat.set_reboot_time_s(local_.state.server.reboot_time_s());
     heartbeat.set_host_server_count(local_.state.host_server_count);
     heartbeat.set_is_disk_stalled(is_disk_stalled_ && is_disk_stalled_());

@@ -25,7 +25,7 @@ struct PeerState {
   // In the latest silence, no heartbeat has failed and the disk has not stalled, so the peer has missed no message.
   bool was_only_late = false;
   bool is_refusing = false;   // Its host refuses connections at once, so no queue explains the silence.
-  bool is_replaced = false;   // Another identity with the same name answers at its address or in its rack.
+  bool is_replaced = false;   // Another disk, which has had no other name, has its name at its address or in its rack.
   bool is_disk_lost = false;  // That identity satisfies has_replaced_disk(). Implies is_replaced.
   bool is_removed = false;    // See Membership::is_removed().
   bool is_fenced = false;     // See Membership::is_fenced(). Implies !is_responsive.

@@ -193,6 +193,9 @@ void RollbackDetector::extend_history(const proto::DiskHistory& previous, bool i
   history_.set_continued_count(extend_count(previous.continued_count(), is_continued));
   history_.set_matched_count(extend_count(previous.matched_count(), is_continued || is_match));
   history_.set_host_record_id(record_.record_id());
+  history_.set_name_checksum(compute_crc32c(to_bytes(options_.name)));
+  history_.set_is_renamed(previous.is_renamed() ||
+                          (previous.has_name_checksum() && previous.name_checksum() != history_.name_checksum()));
   history_.set_is_truncated(previous.is_truncated());
   truncate_history(history_, kMaxHistoryLength);
 }

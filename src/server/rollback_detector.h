@@ -12,6 +12,7 @@ namespace fedpool::server {
 class RollbackDetector {
  public:
   struct Options {
+    std::string name;
     std::string device_path;
     Address address;
     uint32_t host_id = 0;
@@ -47,6 +48,7 @@ class RollbackDetector {
   [[nodiscard]] bool has_lost_host_record() const { return has_lost_host_record_; }
   // See proto::ServerRef.
   [[nodiscard]] uint32_t get_host_record_id() const { return record_.record_id(); }
+  [[nodiscard]] bool is_renamed() const { return history_.is_renamed(); }
   // Whether later processes of this server on this host will know of this one.
   [[nodiscard]] bool has_host_memory() const { return server_memory_ != nullptr; }
   // The first key of the replication::FenceMemory that belongs to the evidence.

@@ -88,10 +88,11 @@ class StorageServer final : public Server {
     is_first_start_ = store_->list_metadata("").empty();
     // A start that cannot listen must not enter the history. This also waits for the exit of a predecessor.
     FEDPOOL_CO_RETURN_IF_ERROR(runtime_.get_network().listen(options_.listen_address, [](auto&&...) {}).status());
-    detector_.emplace(runtime_, *store_,
-                      RollbackDetector::Options{
-                          options_.device_path, options_.advertised_address, options_.host_id, incarnation_,
-                          options_.open_host_record ? options_.open_host_record(store_->get_server_id()) : nullptr});
+    detector_.emplace(
+        runtime_, *store_,
+        RollbackDetector::Options{
+            options_.name, options_.device_path, options_.advertised_address, options_.host_id, incarnation_,
+            options_.open_host_record ? options_.open_host_record(store_->get_server_id()) : nullptr});
     co_await detector_->start();
     // A first start may have ended before this, so a disk is new until its server has run the control plane.
     const bool is_new_disk = store_->list_metadata("membership/").empty() && store_->list_metadata("market/").empty();
@@ -105,6 +106,7 @@ class StorageServer final : public Server {
     ref_.set_address(options_.advertised_address);
     ref_.set_host_id(options_.host_id);
     ref_.set_reboot_time_s(std::chrono::ceil<std::chrono::seconds>(options_.reboot_time).count());
+    ref_.set_is_renamed(detector_->is_renamed());
     ref_.set_host_record_id(detector_->get_host_record_id());
     // There is no suspension point from here on, so no peer sees a server with only some of its methods.
     FEDPOOL_CO_RETURN_IF_ERROR(start_data_plane(*write_surcharge));

@@ -104,8 +104,7 @@ bool ShardEditor::is_retained(const proto::GrantRecord& record) const {
   const bool awaits_convergence = record.required_converged_number() == kSalvageConvergedNumber
                                       ? get_config().has_dropped_member()
                                       : get_config().converged_number() < record.required_converged_number();
-  const health::PeerState& peer = context_.observations.get_member(record).peer;
-  return awaits_convergence && !peer.is_fenced && !peer.is_replaced;
+  return awaits_convergence && !context_.observations.get_member(record).peer.is_fenced;
 }
 
 bool ShardEditor::has_write_quorum() const {

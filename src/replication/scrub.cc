@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/parallel.h"
+
 namespace fedpool::replication {
 namespace {
 
@@ -17,14 +19,42 @@ constexpr Duration kPlannedPassDuration = kScrubPeriod * 6 / 7;
 constexpr int kPauseFactor = 30;
 constexpr Duration kMinPause = 100ms;
 constexpr Duration kMaxPause = 5s;
+// A server that is behind the plan reads this many times as fast.
+constexpr uint64_t kCatchUpFactor = 4;
+constexpr size_t kMaxConcurrentReads = 32;
+
+Duration compute_planned_duration(uint64_t read_bytes, uint64_t used_bytes) {
+  const double fraction = static_cast<double>(read_bytes) / static_cast<double>(std::max(used_bytes, kBlockBytes));
+  return from_seconds(std::min(fraction, 1.0) * to_seconds(kPlannedPassDuration));
+}
+
+// Returns the time since the last pass has ended, which includes downtimes, or 0 in the first pass.
+Duration compute_pass_age(const proto::ScrubCursor& cursor, Runtime& runtime) {
+  if (cursor.completion_time_s() == 0) return 0s;
+  const int64_t age_s =
+      runtime.get_wall_time().time_since_epoch() / 1s - static_cast<int64_t>(cursor.completion_time_s());
+  return std::chrono::seconds(std::clamp<int64_t>(age_s, 0, kScrubPeriod / 1s));
+}
 
 }  // namespace
 
 Duration compute_scrub_interval(Duration read_duration, uint64_t read_bytes, uint64_t used_bytes) {
-  const double fraction =
-      static_cast<double>(std::max(read_bytes, kBlockBytes)) / static_cast<double>(std::max(used_bytes, kBlockBytes));
   return std::min(read_duration + std::clamp(read_duration * kPauseFactor, kMinPause, kMaxPause),
-                  from_seconds(fraction * to_seconds(kPlannedPassDuration)));
+                  compute_planned_duration(std::max(read_bytes, kBlockBytes), used_bytes));
+}
+
+void ScrubPacer::resume_pass(TimePoint start_time, uint64_t read_bytes, uint64_t used_bytes) {
+  planned_time_ = start_time + compute_planned_duration(read_bytes, used_bytes);
+}
+
+TimePoint ScrubPacer::record_step(TimePoint start_time, Duration read_duration, uint64_t read_bytes,
+                                  uint64_t used_bytes) {
+  const uint64_t speed_factor = planned_time_ < start_time ? kCatchUpFactor : 1;
+  const Duration interval = compute_scrub_interval(read_duration, read_bytes, speed_factor * used_bytes);
+  planned_time_ += compute_planned_duration(read_bytes, used_bytes);
+  if (read_duration > interval) read_count_ = std::min(read_count_ + 1, kMaxConcurrentReads);
+  if (2 * read_duration < interval) read_count_ = std::max<size_t>(read_count_ - 1, 1);
+  return start_time + interval;
 }
 
 Scrubber::Scrubber(const MemberContext& context, std::function<MemberPtr(GrantId)> find_member)
@@ -48,6 +78,8 @@ Task<> Scrubber::run_passes() {
       co_await maybe_persist_cursor();  // Records the completion.
     }
     co_await sleep_until(runtime, start_time);
+    pacer_.resume_pass(start_time - compute_pass_age(cursor_, runtime), cursor_.read_bytes(),
+                       context_.store.get_used_bytes());
     for (const GrantId grant_id : context_.store.list_grants()) {
       for (const VolumeId volume_id : context_.store.list_volumes(grant_id)) {
         co_await scrub_object({grant_id, volume_id});
@@ -73,22 +105,34 @@ Task<> Scrubber::scrub_object(store::ObjectId object_id) {
     if (!member) co_return;
     const TimePoint start_time = runtime.get_time();
     const uint64_t byte_count = co_await read_next_blocks(*member, object_id.volume_id);
-    const Duration interval =
-        compute_scrub_interval(runtime.get_time() - start_time, byte_count, context_.store.get_used_bytes());
+    const TimePoint next_time =
+        pacer_.record_step(start_time, runtime.get_time() - start_time, byte_count, context_.store.get_used_bytes());
     cursor_.set_read_bytes(cursor_.read_bytes() + byte_count);
     co_await maybe_persist_cursor();
-    co_await sleep_until(runtime, start_time + interval);
+    co_await sleep_until(runtime, next_time);
   }
 }
 
 Task<uint64_t> Scrubber::read_next_blocks(Member& member, VolumeId volume_id) {
+  std::vector<BlockRange> ranges;
+  uint64_t byte_count = 0;
+  for (size_t index = 0; index < pacer_.get_read_count() && cursor_.next_block() < kAllBlocks.end; ++index) {
+    byte_count += co_await find_next_blocks(member.get_object_id(volume_id), ranges);
+  }
+  co_await run_in_parallel(context_.runtime, ranges.size(), kMaxConcurrentReads, [&](size_t index) -> Task<> {
+    (co_await member.read_blocks(shaper::IoClass::kScrub, volume_id, ranges[index])).IgnoreError();
+  });
+  co_return byte_count;
+}
+
+Task<uint64_t> Scrubber::find_next_blocks(store::ObjectId object_id, std::vector<BlockRange>& ranges) {
   // Fragmented data takes one device request per block.
   const uint64_t max_block_count =
       std::max(kIoUnitBytes,
                context_.shaper.get_max_request_bytes(shaper::IoClass::kScrub) / (kIoUnitBytes / kBlockBytes)) /
       kBlockBytes;
-  const Result<ExtentList> extents = co_await context_.store.read_extents(
-      member.get_object_id(volume_id), {cursor_.next_block(), kAllBlocks.end}, {}, max_block_count);
+  const Result<ExtentList> extents =
+      co_await context_.store.read_extents(object_id, {cursor_.next_block(), kAllBlocks.end}, {}, max_block_count);
   if (!extents.ok()) {
     co_await sleep_for(context_.runtime, kMaxPause);
     co_return 0;
@@ -99,7 +143,7 @@ Task<uint64_t> Scrubber::read_next_blocks(Member& member, VolumeId volume_id) {
     co_return 0;
   }
   const BlockRange blocks = kAllBlocks.intersect({first->blocks.begin, first->blocks.begin + max_block_count});
-  (co_await member.read_blocks(shaper::IoClass::kScrub, volume_id, blocks)).IgnoreError();
+  ranges.push_back(blocks);
   cursor_.set_next_block(blocks.end);
   uint64_t block_count = 0;
   for (const Extent& extent : *extents) {

@@ -32,5 +32,22 @@ TEST(ScrubPass, OfAFullDiskEndsWithinItsPeriod) {
   }
 }
 
+TEST(ScrubPass, EndsWithinItsPeriodAtAHighLatencyAndAfterADowntime) {
+  constexpr uint64_t kUsedBytes = 1'500'000'000'000;
+  for (const Duration downtime : {0h, 72h}) {
+    for (const Duration latency : {1ms, 10ms, 30ms}) {
+      replication::ScrubPacer pacer;
+      pacer.resume_pass(TimePoint(), 0, kUsedBytes);
+      TimePoint time = TimePoint() + downtime;
+      for (uint64_t read_bytes = 0; read_bytes < kUsedBytes;) {
+        const uint64_t step_bytes = pacer.get_read_count() * kIoUnitBytes;
+        time = std::max(time + latency, pacer.record_step(time, latency, step_bytes, kUsedBytes));
+        read_bytes += step_bytes;
+      }
+      EXPECT_LE(time - TimePoint(), replication::kScrubPeriod) << latency / 1ms;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -199,7 +199,10 @@ class FileDevice final : public Device {
 
   // `result` is a byte count or a negated errno.
   void complete_operation(OperationPtr operation, ssize_t result) {
-    if (is_transient_error(result)) return retry_operation(std::move(operation));
+    const bool is_sync = operation->type == OperationType::kSync || operation->write_flags == RWF_DSYNC;
+    // A sync also returns ENOMEM for a write-back that has failed with it, and a second sync would then succeed.
+    const bool may_have_lost_writes = is_sync && result == -ENOMEM && !file_.is_in_memory;
+    if (is_transient_error(result) && !may_have_lost_writes) return retry_operation(std::move(operation));
     if (result == 0 && !operation->data.empty()) result = -EIO;  // The file was truncated.
     if (result < 0) {
       static constexpr std::array kVerbs{"read", "write", "sync"};
@@ -211,7 +214,7 @@ class FileDevice final : public Device {
       operation->data.remove_prefix(result);
       if (!operation->data.empty()) return enqueue_operation(std::move(operation));
     }
-    if (operation->type == OperationType::kSync || operation->write_flags == RWF_DSYNC) {
+    if (is_sync) {
       sync_status_.Update(operation->status);
       operation->status = sync_status_;
     }

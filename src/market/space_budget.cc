@@ -71,8 +71,11 @@ bool SpaceBudget::fits_grant(const store::BlockWrite& write, const Grant& grant)
 
 bool SpaceBudget::try_reserve_space(const store::BlockWrite& write, Reservation& reservation) {
   const auto entry = grants_.find(write.object_id.grant_id);
-  // A write of zeros only moves blocks from the data to the undo log.
-  if (write.data.empty() || entry == grants_.end()) {
+  // A write of zeros only moves blocks from the data to the undo log. No capacity bounds the extents of a standby.
+  const auto fits_index = [&] {
+    return entry->second->own_bytes > 0 || !write.link_sources.empty() || fits_standby_space(StandbyUse::kHedge);
+  };
+  if (entry == grants_.end() || (write.data.empty() && fits_index())) {
     consume_spare_bytes(std::min(write.blocks.size(), store::kMaxTransferBlocks) * kBlockBytes);
     return true;
   }
@@ -88,12 +91,11 @@ Task<Status> SpaceBudget::reserve_space(const store::BlockWrite& write, Reservat
   const GrantId grant_id = write.object_id.grant_id;
   const std::shared_ptr<Grant> grant = grants_.at(grant_id);
   const bool is_standby = grant->own_bytes == 0;
-  const GrantUsage growth = co_await compute_growth(write);
+  const bool has_data = !write.data.empty();
+  const GrantUsage growth = has_data ? co_await compute_growth(write) : GrantUsage{};
+  const bool is_overwrite = has_data ? growth.data_bytes == 0 : !co_await may_add_extents(write);
   const auto fits_server = [&] {
-    if (is_standby && growth.data_bytes > 0) {
-      const StandbySpace space = get_standby_space();
-      if (space.standby_bytes > space.limit_bytes / 8 * static_cast<uint64_t>(use)) return false;
-    }
+    if (is_standby && !is_overwrite && !fits_standby_space(use)) return false;
     return growth == GrantUsage{} || fits_grant(write, *grant) || fits_shared_space(write.priority);
   };
   if (try_reserve_growth(grant, growth, reservation, fits_server)) co_return absl::OkStatus();
@@ -106,6 +108,11 @@ Task<Status> SpaceBudget::reserve_space(const store::BlockWrite& write, Reservat
   co_return absl::ResourceExhaustedError(
       fmt::format("grant_id={:016x} has no space for write_bytes={}: data_bytes={} retained_bytes={} own_bytes={}",
                   to_number(grant_id), write.data.size(), usage.data_bytes, usage.retained_bytes, grant->own_bytes));
+}
+
+bool SpaceBudget::fits_standby_space(StandbyUse use) const {
+  const StandbySpace space = get_standby_space();
+  return space.standby_bytes <= space.limit_bytes / 8 * static_cast<uint64_t>(use);
 }
 
 StandbySpace SpaceBudget::get_standby_space() const {
@@ -129,7 +136,7 @@ SpaceBudget::Totals SpaceBudget::compute_totals(WritePriority priority) const {
   for (const auto& [grant_id, grant] : grants_) {
     const GrantUsage usage = get_usage(grant_id, *grant);
     totals.ungranted_bytes = subtract_saturating(totals.ungranted_bytes, grant->own_bytes);
-    if (grant->own_bytes == 0) totals.standby_bytes += usage.data_bytes;
+    if (grant->own_bytes == 0) totals.standby_bytes += std::max(usage.data_bytes, store_.get_index_charge(grant_id));
     totals.shared_undo_bytes += compute_excess_bytes(usage, grant->own_bytes, priority);
   }
   return totals;
@@ -144,6 +151,16 @@ bool SpaceBudget::fits_shared_space(WritePriority priority) {
   if (priority == WritePriority::kPipelined)
     spare_bytes_ = subtract_saturating(free_bytes, totals.shared_undo_bytes) / 2;
   return totals.shared_undo_bytes <= free_bytes + store::kUndoSpareBlocks * kBlockBytes;
+}
+
+Task<bool> SpaceBudget::may_add_extents(const store::BlockWrite& write) {
+  // The neighboring blocks show whether an extent ends with the write.
+  const BlockRange blocks = kAllBlocks.intersect({subtract_saturating(write.blocks.begin, 1), write.blocks.end + 1});
+  const Result<ExtentList> extents = co_await store_.read_extents(write.object_id, blocks, {}, 2);
+  co_return std::ranges::none_of(extents.value_or(ExtentList()), [&](const Extent& extent) {
+    return extent.blocks.intersect(write.blocks) == write.blocks &&
+           (!extent.is_zero || extent.blocks == write.blocks || extent.version >= write.version);
+  });
 }
 
 Task<GrantUsage> SpaceBudget::compute_growth(const store::BlockWrite& write) {

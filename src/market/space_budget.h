@@ -20,7 +20,7 @@ enum class StandbyUse : uint8_t {
 // The space that all standbys of one server share.
 struct StandbySpace {
   uint64_t limit_bytes = 0;
-  uint64_t standby_bytes = 0;
+  uint64_t standby_bytes = 0;  // Of each standby its data, or its index charge if that is more.
   // The undo space that grants need beyond their allowances. It is not part of limit_bytes.
   uint64_t shared_undo_bytes = 0;
   // Whether the store is about to refuse the writes of replicas, because standbys of release 0.4.1 took their space.
@@ -83,6 +83,7 @@ class SpaceBudget {
 
   // Includes the reservations.
   [[nodiscard]] store::GrantUsage get_usage(GrantId grant_id, const Grant& grant) const;
+  [[nodiscard]] bool fits_standby_space(StandbyUse use) const;
   [[nodiscard]] Totals compute_totals(store::WritePriority priority) const;
   // Whether the undo space that all grants need beyond their own is available.
   [[nodiscard]] bool fits_shared_space(store::WritePriority priority);
@@ -91,6 +92,8 @@ class SpaceBudget {
   bool try_reserve_growth(const std::shared_ptr<Grant>& grant, const store::GrantUsage& growth,
                           Reservation& reservation, absl::FunctionRef<bool()> fits);
   void consume_spare_bytes(uint64_t write_bytes);
+  // Whether a write of zeros may add extents beyond one for each block of data that it replaces.
+  Task<bool> may_add_extents(const store::BlockWrite& write);
   // Returns what `write` adds to its grant's usage at most, given the stored extents.
   Task<store::GrantUsage> compute_growth(const store::BlockWrite& write);
 

@@ -33,6 +33,9 @@ inline constexpr uint64_t kDigestRegionBlocks = 1024;
 // Retained blocks may exceed the capacity of a store by this much, so that a full one accepts reversible writes.
 inline constexpr uint64_t kUndoSpareBlocks = 32;
 
+// About the index charge of one extent of zeros; see BlockStore::get_index_charge.
+inline constexpr uint64_t kExtentChargeBytes = 1536;
+
 // The value is how many times the uncommitted writes must fit the undo space after a write of that priority. The lower
 // priorities thus leave room for the higher ones, on which the release of that space depends.
 enum class WritePriority : uint8_t {
@@ -132,6 +135,8 @@ class BlockStore {
   virtual Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) = 0;
   // Returns the size of the blocks that have data, at the same cost.
   virtual Task<Result<uint64_t>> count_data_bytes(ObjectId object_id, BlockRange blocks) = 0;
+  // Returns their part of get_index_charge(), at the same cost.
+  virtual Task<Result<uint64_t>> count_index_charge(ObjectId object_id, BlockRange blocks) = 0;
   [[nodiscard]] virtual ObjectSummary get_summary(ObjectId object_id) const = 0;
   // Returns the highest BlockWrite::watermark among the writes that changed the object, also after a restart.
   [[nodiscard]] virtual Version get_watermark(ObjectId object_id) const = 0;
@@ -165,6 +170,9 @@ class BlockStore {
   [[nodiscard]] virtual uint64_t get_used_bytes() const = 0;
   [[nodiscard]] uint64_t get_used_bytes(GrantId grant_id) const { return get_usage(grant_id).data_bytes; }
   [[nodiscard]] virtual GrantUsage get_usage(GrantId grant_id) const = 0;
+  // The index of a store is sized for its capacity. Returns the bytes of capacity whose share of the index the grant
+  // takes. That exceeds its data only with many extents of zeros, or many small objects.
+  [[nodiscard]] virtual uint64_t get_index_charge(GrantId grant_id) const = 0;
 };
 
 }  // namespace fedpool::store

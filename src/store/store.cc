@@ -131,6 +131,12 @@ class DeviceStore final : public Store {
     co_return to_byte_count(summary->data_block_count);
   }
 
+  Task<Result<uint64_t>> count_index_charge(ObjectId object_id, BlockRange blocks) override {
+    const Result<ExtentSummary> summary = co_await index_reader_.read_summary(object_id, blocks);
+    if (!summary.ok()) co_return summary.status();
+    co_return summary->index_charge;
+  }
+
   [[nodiscard]] ObjectSummary get_summary(ObjectId object_id) const override {
     const BlockIndex::Object& object = state_->index.get_object(object_id);
     const ExtentSummary& summary = object.leaves.get_summary();
@@ -166,6 +172,9 @@ class DeviceStore final : public Store {
   [[nodiscard]] uint64_t get_used_bytes() const override { return to_byte_count(state_->index.get_data_block_count()); }
 
   [[nodiscard]] GrantUsage get_usage(GrantId grant_id) const override { return state_->index.get_usage(grant_id); }
+  [[nodiscard]] uint64_t get_index_charge(GrantId grant_id) const override {
+    return state_->index.get_charge(grant_id);
+  }
 
   Task<Status> commit_metadata_for(MetadataUse use, std::vector<MetadataChange> changes) override {
     return pipeline_.submit_change(MetadataRecord{std::move(changes), use});

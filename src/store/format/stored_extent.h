@@ -57,7 +57,8 @@ using ExtentVisitor = absl::FunctionRef<bool(const StoredExtent&)>;
 struct ExtentSummary {
   uint64_t digest = 0;  // See BlockStore::read_digest.
   uint64_t data_block_count = 0;
-  Version version_bound;  // No extent has a higher version. It falls only when no extent remains.
+  Version version_bound;      // No extent has a higher version. It falls only when no extent remains.
+  uint64_t index_charge = 0;  // See BlockStore::get_index_charge. It follows from each leaf, and is not stored.
 
   static ExtentSummary from_extent(const StoredExtent& extent);
 
@@ -65,12 +66,14 @@ struct ExtentSummary {
   ExtentSummary& operator+=(const ExtentSummary& other) {
     digest += other.digest;
     data_block_count += other.data_block_count;
+    index_charge += other.index_charge;
     version_bound = std::max(version_bound, other.version_bound);
     return *this;
   }
   ExtentSummary& operator-=(const ExtentSummary& other) {
     digest -= other.digest;
     data_block_count -= other.data_block_count;
+    index_charge -= other.index_charge;
     if (empty()) version_bound = {};
     return *this;
   }

@@ -89,6 +89,7 @@ LeafDirectory::Slot BlockIndex::add_leaf(ObjectId object_id, uint64_t begin, Lea
   ++leaf_count_;
   recent_bytes_ += leaf.recent.get_size_bytes();
   update_cache_capacity();
+  leaf.update_index_charge();
   leaf.candidate.object_id = object_id;
   leaf.candidate.begin = begin;
   leaf_record_bytes_ += bound_record_bytes(leaf);
@@ -120,11 +121,12 @@ void BlockIndex::assign_extent(Leaf& leaf, const StoredExtent& extent) {
   extent.is_erasure() && !hides_page ? leaf.recent.remove_range(extent.blocks) : leaf.recent.assign_extent(extent);
   recent_bytes_ += leaf.recent.get_size_bytes();
   leaf.summary += ExtentSummary::from_extent(extent);
+  leaf.update_index_charge();
   if (get_rank(leaf) != old_rank || !leaf.candidate.is_linked()) list_candidate(leaf);
 }
 
 void BlockIndex::apply_effect(ObjectId object_id, Object& object, const RecordEffect& effect, Version watermark) {
-  const uint64_t old_block_count = object.leaves.get_summary().data_block_count;
+  const ExtentSummary old_summary = object.leaves.get_summary();
   std::span<const StoredExtent> removed = effect.removed;
   // A split recomputes the summaries, so it must wait until they match the extents again.
   std::vector<uint64_t> large_leaf_begins;
@@ -143,7 +145,7 @@ void BlockIndex::apply_effect(ObjectId object_id, Object& object, const RecordEf
     });
   }
   for (const uint64_t begin : large_leaf_begins) maybe_split_leaf(object_id, object, begin);
-  add_blocks(object_id, static_cast<int64_t>(object.leaves.get_summary().data_block_count - old_block_count));
+  replace_summary(object_id, old_summary, object.leaves.get_summary());
   object.watermark = std::max(object.watermark, watermark);
   update_cache_capacity();
 }
@@ -256,6 +258,20 @@ void BlockIndex::add_blocks(ObjectId object_id, int64_t data_count, int64_t reta
   if (usage == GrantUsage{}) usage_by_grant_.erase(object_id.grant_id);
 }
 
+uint64_t BlockIndex::get_charge(GrantId grant_id) const {
+  const auto position = charges_by_grant_.find(grant_id);
+  return position == charges_by_grant_.end() ? 0 : position->second;
+}
+
+void BlockIndex::replace_summary(ObjectId object_id, const ExtentSummary& old_summary,
+                                 const ExtentSummary& new_summary) {
+  add_blocks(object_id, static_cast<int64_t>(new_summary.data_block_count - old_summary.data_block_count));
+  if (new_summary.index_charge == old_summary.index_charge) return;
+  uint64_t& charge = charges_by_grant_[object_id.grant_id];
+  charge += new_summary.index_charge - old_summary.index_charge;
+  if (charge == 0) charges_by_grant_.erase(object_id.grant_id);
+}
+
 void BlockIndex::add_garbage(std::shared_ptr<Object> garbage) {
   garbage_block_count_ += garbage->leaves.get_summary().data_block_count;
   if (!garbage->leaves.empty()) garbage_.push_back(std::move(garbage));
@@ -274,10 +290,10 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
   const StoredExtent extent{record.blocks, record.version};
   if (!objects_.contains(record.object_id) && (extent.is_erasure() || record.deletes_object)) return true;
   Object& object = edit_object(record.object_id);
-  const uint64_t old_block_count = object.leaves.get_summary().data_block_count;
+  const ExtentSummary old_summary = object.leaves.get_summary();
   if (record.deletes_object) {
     release_versions(record.object_id, object, {}, freed_runs);
-    add_blocks(record.object_id, -static_cast<int64_t>(old_block_count));
+    replace_summary(record.object_id, old_summary, {});
     objects_by_id_.erase(record.object_id);
     add_garbage(std::move(objects_.extract(record.object_id).mapped()));
     return true;
@@ -286,7 +302,7 @@ bool BlockIndex::apply_record(const ClearRecord& record, std::vector<BlockRun>& 
   const LeafDirectory::SlotList slots{
       add_leaf(record.object_id, record.blocks.begin, extent.is_erasure() ? Leaf() : make_leaf({&extent, 1}))};
   LeafDirectory::SlotList replaced = object.leaves.replace_leaves(record.blocks, slots);
-  add_blocks(record.object_id, static_cast<int64_t>(object.leaves.get_summary().data_block_count - old_block_count));
+  replace_summary(record.object_id, old_summary, object.leaves.get_summary());
   if (record.is_reversible) {
     add_undo_entry(record.object_id, object, {{record.version, record.blocks}, std::move(replaced)});
   } else {
@@ -329,6 +345,7 @@ bool BlockIndex::apply_record(FlushRecord& record, std::vector<BlockRun>& freed_
   for (size_t index = 0; index < record.pages.size(); ++index) {
     if (auto& contents = record.pages[index].contents) slots[index].leaf->page->set_contents(*std::move(contents));
   }
+  replace_summary(record.object_id, old_summary, leaves.get_summary());
   return leaves.get_summary().digest == old_summary.digest &&
          leaves.get_summary().data_block_count == old_summary.data_block_count;
 }
@@ -345,6 +362,7 @@ bool BlockIndex::apply_record(PageMoveRecord& record, std::vector<BlockRun>& fre
     if (page.contents) index_page->set_contents(*std::move(page.contents));
     const LeafDirectory::SlotList slots{
         add_leaf(page.object_id, page.begin, {leaf->summary, index_page, leaf->recent})};
+    replace_summary(page.object_id, leaf->summary, slots.front().leaf->summary);
     release_leaf(*edit_object(page.object_id).leaves.replace_leaves(blocks, slots).front().leaf, freed_runs);
     is_used = true;
   }
@@ -405,12 +423,13 @@ bool BlockIndex::load_record(LeafRecord& record) {
     add_blocks(object_id, 0, static_cast<int64_t>(record.summary.data_block_count));
     return true;
   }
+  LeafDirectory::Slot slot = add_leaf(object_id, record.begin, std::move(leaf));
   if (is_garbage) {
     garbage_block_count_ += record.summary.data_block_count;
   } else {
-    add_blocks(object_id, static_cast<int64_t>(record.summary.data_block_count));
+    replace_summary(object_id, {}, slot.leaf->summary);
   }
-  return loading_object_->leaves.append_leaf(add_leaf(object_id, record.begin, std::move(leaf)));
+  return loading_object_->leaves.append_leaf(std::move(slot));
 }
 
 bool BlockIndex::load_record(UndoRecord& record) {

@@ -111,6 +111,8 @@ class BlockIndex {
   bool take_block_conflict() { return references_.take_conflict(); }
   [[nodiscard]] uint64_t get_data_block_count() const { return data_block_count_; }
   [[nodiscard]] GrantUsage get_usage(GrantId grant_id) const;
+  // See BlockStore::get_index_charge.
+  [[nodiscard]] uint64_t get_charge(GrantId grant_id) const;
   [[nodiscard]] uint64_t get_uncommitted_block_count() const { return uncommitted_block_count_; }
   // These are not part of get_data_block_count().
   [[nodiscard]] uint64_t get_retained_block_count() const { return retained_block_count_; }
@@ -147,6 +149,8 @@ class BlockIndex {
   void maybe_split_leaf(ObjectId object_id, Object& object, uint64_t block_index);
   // The counts may be negative.
   void add_blocks(ObjectId object_id, int64_t data_count, int64_t retained_count = 0, int64_t uncommitted_count = 0);
+  // Accounts for a change of the summary of an object's leaves.
+  void replace_summary(ObjectId object_id, const ExtentSummary& old_summary, const ExtentSummary& new_summary);
   void add_garbage(std::shared_ptr<Object> garbage);
   void discard_leaves(const LeafDirectory::SlotList& slots, std::vector<BlockRun>& freed_runs);
 
@@ -180,6 +184,7 @@ class BlockIndex {
   uint64_t retained_block_count_ = 0;
   uint64_t uncommitted_block_count_ = 0;
   absl::flat_hash_map<GrantId, GrantUsage> usage_by_grant_;  // Without zeros.
+  absl::flat_hash_map<GrantId, uint64_t> charges_by_grant_;  // The same.
   uint64_t garbage_block_count_ = 0;
 };
 

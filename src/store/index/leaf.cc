@@ -5,6 +5,17 @@
 
 namespace fedpool::store {
 
+void Leaf::update_index_charge() {
+  // The pages have room for the extent of each block of the device, which takes up to 16 bytes.
+  constexpr uint64_t kChargePerPageByte = kBlockBytes / 16;
+  // The resident index has room for one leaf per 64 KiB.
+  constexpr uint64_t kLeafChargeBytes = 64 * kKiB;
+  const uint64_t page_bytes = page ? page->get_location().get_page_bytes() : 0;
+  summary.index_charge = summary.empty() ? 0
+                                         : kLeafChargeBytes + page_bytes * kChargePerPageByte +
+                                               recent.get_size_bytes() * (kExtentChargeBytes / kEncodedExtentBytes);
+}
+
 void Leaf::prefetch_extent(uint64_t block_index, int depth) const {
   if (depth == 0) {
     recent.prefetch_entry(block_index);

@@ -19,6 +19,8 @@ struct Leaf {
   ExtentBuffer recent;
   mutable FlushCandidate candidate;
 
+  // Call after each change of `page` or `recent`.
+  void update_index_charge();
   // Whether visit_extents() reads the page, and whether it would fail because the page is not in memory.
   [[nodiscard]] bool needs_page(Version after) const { return page && page->get_version_bound() > after; }
   [[nodiscard]] bool lacks_page(Version after = {}) const { return needs_page(after) && !page->is_loaded(); }

@@ -110,6 +110,7 @@ ExtentSummary LeafDirectory::compute_summary(BlockRange blocks) const {
     return is_covered;
   };
   const auto add_extent = [&](const StoredExtent& extent) {
+    total.index_charge += kExtentChargeBytes;
     return add_if_covered(extent.blocks, ExtentSummary::from_extent(extent));
   };
   visit_branches(

@@ -44,6 +44,9 @@ class ForwardingStore : public store::BlockStore {
   Task<Result<uint64_t>> read_digest(ObjectId object_id, BlockRange blocks) override {
     return store_.read_digest(object_id, blocks);
   }
+  Task<Result<uint64_t>> count_index_charge(ObjectId object_id, BlockRange blocks) override {
+    return store_.count_index_charge(object_id, blocks);
+  }
   Task<Result<uint64_t>> count_data_bytes(ObjectId object_id, BlockRange blocks) override {
     return store_.count_data_bytes(object_id, blocks);
   }
@@ -54,6 +57,7 @@ class ForwardingStore : public store::BlockStore {
   uint64_t get_capacity_bytes() const override { return store_.get_capacity_bytes(); }
   uint64_t get_used_bytes() const override { return store_.get_used_bytes(); }
   store::GrantUsage get_usage(GrantId grant_id) const override { return store_.get_usage(grant_id); }
+  uint64_t get_index_charge(GrantId grant_id) const override { return store_.get_index_charge(grant_id); }
 
  protected:
   store::BlockStore& store_;

@@ -5,6 +5,7 @@
 #include "base/backoff.h"
 #include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/snapshots.pb.h"
+#include "pool/snapshots/task_runner.h"
 
 namespace fedpool::admin {
 namespace {
@@ -54,12 +55,12 @@ Task<Result<std::pair<CreateOutcome, uint64_t>>> AdminClient::clone_volume(
   const Result<CreateOutcome> outcome =
       co_await create_volume(pool_name, volume_name, clone_bytes, warning, std::move(settings), source);
   if (!outcome.ok()) co_return outcome.status();
-  if (is_foreign)
+  if (is_foreign && !endpoint_.is_version_gate_open())
     FEDPOOL_CO_RETURN_IF_ERROR(co_await hold_foreign_source(pool_name, volume_name, source, *outcome, warning));
   co_return std::pair(*outcome, clone_bytes);
 }
 
-// The hold follows the creation, so that the source's manager can take a missing clone for a deleted one.
+// A manager of 0.5.0 creates a clone without a hold.
 Task<Status> AdminClient::hold_foreign_source(std::string pool_name, std::string volume_name,
                                               proto::VolumeSource source, CreateOutcome outcome, std::string* warning) {
   const auto make_unconfirmed_error = [&](const Status& status) {
@@ -98,11 +99,14 @@ Task<Status> AdminClient::flatten_volume(std::string pool_name, std::string volu
   proto::FlattenVolumeRequest request;
   request.set_name(volume->export_name.substr(pool_name.size() + 1));
   FEDPOOL_CO_RETURN_IF_ERROR((co_await call_manager(pool_name, request, warning)).status());
-  for (int poll_count = 0; waits; ++poll_count) {
+  if (!waits) co_return absl::OkStatus();
+  for (int poll_count = 0;; ++poll_count) {
+    if (poll_count > 0)
+      co_await sleep_for(runtime_, compute_backoff(kMinPollInterval, kMaxPollInterval, poll_count - 1));
     const Result<VolumeInfo> current = co_await get_volume(pool_name, request.name());
-    if (current.ok() && current->source && current->source->state() == proto::VolumeSource::FLATTENED) break;
-    co_await sleep_for(runtime_, compute_backoff(kMinPollInterval, kMaxPollInterval, poll_count));
-    // The manager refuses this once the volume is deleted, or its source is lost.
+    if (current.ok() && current->source && current->source->state() == proto::VolumeSource::FLATTENED)
+      co_return current->source->has_lost_blocks() ? pool::make_lost_blocks_error() : absl::OkStatus();
+    // The manager refuses this once the volume is deleted.
     const auto response = co_await call_manager(pool_name, request);
     if (absl::IsNotFound(response.status()) || absl::IsFailedPrecondition(response.status()))
       co_return response.status();
@@ -111,7 +115,6 @@ Task<Status> AdminClient::flatten_volume(std::string pool_name, std::string volu
                                     response->data_loss());
     }
   }
-  co_return absl::OkStatus();
 }
 
 }  // namespace fedpool::admin

@@ -31,6 +31,11 @@ Task<Result<proto::VolumeRollback>> AdminClient::roll_back_volume(ExportName nam
   request.set_previous_rollback_id(rollback.rollback_id());
   request.set_discards_newer(options.discards_newer);
   request.set_aborts(options.aborts);
+  if (options.discards_newer) {
+    const Result<std::vector<SnapshotInfo>> snapshots = co_await list_snapshots(name.pool_name, name.volume_name);
+    if (!snapshots.ok()) co_return snapshots.status();
+    request.set_newest_snapshot_id(snapshots->empty() ? 0 : snapshots->back().name.snapshot_id);
+  }
   std::string obstacle;
   for (bool has_started = is_joining;;) {
     const auto response = co_await call_manager(name.pool_name, request, warning);
@@ -46,10 +51,10 @@ Task<Result<proto::VolumeRollback>> AdminClient::roll_back_volume(ExportName nam
     rollback = response->rollback();
     if (!options.waits || !replication::is_in_progress(rollback)) break;
     if (std::exchange(obstacle, response->obstacle()) != response->obstacle() && !obstacle.empty())
-      log_warning("the rollback waits, and --abort would end it: {}", obstacle);
+      log_warning("the rollback waits: {}", obstacle);
   }
   if (rollback.state() == proto::VolumeRollback::ABORTED && !options.aborts)
-    co_return absl::FailedPreconditionError("another command has aborted the rollback");
+    co_return absl::FailedPreconditionError("another command or a recovery has aborted the rollback");
   co_return rollback;
 }
 

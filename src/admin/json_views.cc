@@ -254,6 +254,7 @@ Json make_json(const VolumeDetails& details) {
 }
 
 std::string get_snapshot_state_name(const proto::VolumeSnapshot& record) {
+  if (record.state() == proto::VolumeSnapshot::READY && record.is_damaged()) return "damaged";
   return absl::AsciiStrToLower(proto::VolumeSnapshot::State_Name(record.state()));
 }
 

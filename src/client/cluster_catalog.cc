@@ -8,6 +8,7 @@
 #include "client/snapshot/rollback_task.h"
 #include "client/snapshot/snapshot_tasks.h"
 #include "client/snapshot/striped_snapshot.h"
+#include "client/snapshot/volume_inspection.h"
 #include "client/volume/striped_volume.h"
 #include "encryption/volume_key.h"
 #include "pool/snapshots/rollback_commands.h"
@@ -98,10 +99,16 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     co_return co_await run_snapshot_task(task, std::move(volumes));
   }
 
-  Task<Result<pool::ShardBytes>> measure_rollback(const proto::SnapshotTask& task) override {
+  Task<Result<pool::RollbackGrowth>> measure_rollback(const proto::SnapshotTask& task) override {
     const Result<VolumePtr> volume = co_await find_task_volume(task, task.volumes(0));
     if (!volume.ok()) co_return volume.status();
     co_return co_await client::measure_rollback(**volume, task.volumes(0));
+  }
+
+  Task<Result<pool::VolumeInspection>> inspect_volume(const proto::SnapshotTask& task) override {
+    const Result<VolumePtr> volume = co_await find_task_volume(task, task.volumes(0));
+    if (!volume.ok()) co_return volume.status();
+    co_return co_await client::inspect_volume(**volume, task.volumes(0));
   }
 
   Task<> flush_usage() override {

@@ -18,8 +18,11 @@ class ServerTaskRunner final : public pool::TaskRunner {
   ServerTaskRunner(Runtime& runtime, const server::ServerOptions& options) : runtime_(runtime), options_(options) {}
 
   Task<Status> run_task(const proto::SnapshotTask& task) override { return call_runner(&TaskRunner::run_task, task); }
-  Task<Result<pool::ShardBytes>> measure_rollback(const proto::SnapshotTask& task) override {
+  Task<Result<pool::RollbackGrowth>> measure_rollback(const proto::SnapshotTask& task) override {
     return call_runner(&TaskRunner::measure_rollback, task);
+  }
+  Task<Result<pool::VolumeInspection>> inspect_volume(const proto::SnapshotTask& task) override {
+    return call_runner(&TaskRunner::inspect_volume, task);
   }
 
  private:

@@ -178,7 +178,7 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
   if (member.is_former_member()) co_return ReplyStatus::kOverloaded;
   // No repair could find the intact copy of a corrupt source under the address of its link.
   for (const auto& source : request.link_sources) {
-    if (!source.blocks.overlaps(header.blocks) &&
+    if (!source.blocks.overlaps(header.blocks) && (header.probe_flags & RequestHeader::kCorruptSource) == 0 &&
         member.get_suspect_blocks().may_contain_any(header.volume_id, source.blocks) &&
         !FEDPOOL_PLANTED_BUG("snapshot.link_suspect_block")) {
       co_return ReplyStatus::kNoSource;

@@ -67,7 +67,9 @@ struct RequestHeader {
   static constexpr uint16_t kUnowned = 32;
   static constexpr uint16_t kLink = 64;         // In a write: see store::BlockWrite::link_sources.
   static constexpr uint16_t kDeferrable = 128;  // In a write without a payload: see store::BlockWrite::is_deferrable.
-  static constexpr uint16_t kUrgent = 0x4000;   // In a write: it has lost time already; see shaper::IoRequest.
+  // In a link: no server has an intact copy of its source, so the member may link its corrupt one.
+  static constexpr uint16_t kCorruptSource = 0x2000;
+  static constexpr uint16_t kUrgent = 0x4000;  // In a write: it has lost time already; see shaper::IoRequest.
   // In a write: it is a client's, and fails with kSuperseded unless the WriterRecord admits the gateway.
   static constexpr uint16_t kTenant = 0x8000;
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/test_hooks.h"
+#include "client/clone/lost_range.h"
 #include "client/snapshot/striped_snapshot.h"
 #include "replication/shaped_store.h"
 
@@ -22,9 +23,11 @@ Task<Result<Buffer>> CloneSource::read_blocks(BlockRange blocks, const RequestOp
   }
   if (data.ok()) data = co_await snapshot_->read_for_clone(blocks, options);
   if (!absl::IsNotFound(data.status())) co_return data;
-  co_return absl::DataLossError(fmt::format("block {} is inherited from snapshot {}@{}, which is gone: {}",
-                                            blocks.begin, record_.volume_name(), record_.snapshot_name(),
-                                            get_message(data.status())));
+  const Status error =
+      absl::DataLossError(fmt::format("block {} is inherited from snapshot {}@{}, which is gone: {}", blocks.begin,
+                                      record_.volume_name(), record_.snapshot_name(), get_message(data.status())));
+  const std::optional<BlockRange> lost = find_lost_range(data.status());
+  co_return lost ? add_lost_range(error, *lost) : error;
 }
 
 Task<Result<Buffer>> CloneSource::read_inherited(StoredBlocks stored, uint64_t first_volume_block,

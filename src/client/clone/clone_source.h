@@ -16,8 +16,8 @@ class StripedSnapshot;
 // The snapshot from which a clone and its snapshots read their inherited blocks, by volume offset. Beyond its size they
 // are zeros. See journal/clones.md.
 // Invariant: a live block of a clone is inherited exactly if it is a hole. A trim stores zeros, which are no hole.
-// Invariant: a flattened clone has no hole within the source's size. So a gateway need not learn of the flattening, and
-// an inherited block whose source is gone is an error, never zeros.
+// Invariant: a flattened clone has no hole within the source's size, but for lost blocks. So a gateway need not learn
+// of the flattening, and an inherited block whose source is gone is an error, never zeros.
 class CloneSource {
  public:
   // Fails with kNotFound if the snapshot is deleted or expired.

@@ -4,6 +4,8 @@
 #include <map>
 
 #include "base/test_hooks.h"
+#include "client/clone/lost_range.h"
+#include "pool/snapshots/task_runner.h"
 #include "runtime/parallel.h"
 
 namespace fedpool::client {
@@ -79,8 +81,26 @@ Task<Status> run_write(StripedVolume& volume, const FlattenWrite& planned, const
   co_return co_await (*session)->write_blocks(std::move(write), make_options(), origin);
 }
 
-// Returns the end of a prefix of the range in which no block is inherited. It may be empty.
-Task<Result<uint64_t>> run_pass(StripedVolume& volume, uint64_t offset, uint64_t length, const RequestOrigin& origin) {
+// A block that the source has lost stays a hole, and so keeps failing its reads.
+Task<Status> write_remaining_blocks(StripedVolume& volume, FlattenWrite planned, const RequestOrigin& origin,
+                                    bool& has_lost_blocks) {
+  const Status status = co_await run_write(volume, planned, origin);
+  const std::optional<BlockRange> lost = find_lost_range(status);
+  if (!lost) co_return status;
+  FEDPOOL_COVER("clone.flatten_skips_lost_blocks");
+  has_lost_blocks = true;
+  const BlockRange blocks{*planned.first_volume_block, *planned.first_volume_block + planned.target.blocks.size()};
+  for (const BlockRange rest : {BlockRange{blocks.begin, lost->begin}, BlockRange{lost->end, blocks.end}}) {
+    if (rest.begin >= rest.end) continue;
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_remaining_blocks(volume, {volume.get_map().map_stripe(rest), rest.begin},
+                                                               origin, has_lost_blocks));
+  }
+  co_return absl::OkStatus();
+}
+
+// Returns the end of a prefix of the range in which only lost blocks are inherited. It may be empty.
+Task<Result<uint64_t>> run_pass(StripedVolume& volume, uint64_t offset, uint64_t length, const RequestOrigin& origin,
+                                bool& has_lost_blocks) {
   const Result<std::vector<KindExtent>> extents = co_await volume.describe_live_range(offset, length);
   if (!extents.ok()) co_return extents.status();
   const Result<std::vector<KindExtent>> resolved = co_await volume.find_source()->resolve_kinds(offset, *extents);
@@ -95,7 +115,7 @@ Task<Result<uint64_t>> run_pass(StripedVolume& volume, uint64_t offset, uint64_t
     if (plan.is_full()) break;
   }
   const auto run_planned_write = [&](size_t index) -> Task<Status> {
-    const Status status = co_await run_write(volume, plan.writes[index], origin);
+    const Status status = co_await write_remaining_blocks(volume, plan.writes[index], origin, has_lost_blocks);
     if (status != make_inheritance_error() && !absl::IsAborted(status)) co_return status;
     FEDPOOL_COVER("clone.flatten_repeated");
     if (!FEDPOOL_PLANTED_BUG("clone.flatten_skips_conflict")) end = offset;
@@ -112,12 +132,13 @@ Task<Status> flatten_volume(StripedVolume& volume) {
   if (volume.find_source() == nullptr) co_return absl::FailedPreconditionError("the volume is no clone");
   const uint64_t size_bytes = volume.find_source()->get_size_bytes();
   const FlattenOrigin origin;
+  bool has_lost_blocks = false;
   for (uint64_t offset = 0; offset < size_bytes;) {
-    const Result<uint64_t> end = co_await run_pass(volume, offset, size_bytes - offset, origin);
+    const Result<uint64_t> end = co_await run_pass(volume, offset, size_bytes - offset, origin, has_lost_blocks);
     if (!end.ok()) co_return end.status();
     if (std::exchange(offset, *end) == *end) co_await sleep_for(volume.get_pool().get_runtime(), kRepetitionDelay);
   }
-  co_return absl::OkStatus();
+  co_return has_lost_blocks ? pool::make_lost_blocks_error() : absl::OkStatus();
 }
 
 }  // namespace fedpool::client

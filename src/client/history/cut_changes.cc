@@ -132,6 +132,15 @@ Task<Status> PendingCut::commit_cut(const SnapshotCatalog& catalog) {
 }
 
 Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& catalog, CleanupPosition& position) {
+  const proto::ShardConfig& config = history.get_ownership().get_route().get_config();
+  // The slots of a control block that a recovery has brought back may be live, which only a later catalog shows.
+  if (catalog.revision <= config.loss_revision() || catalog.revision < config.rebuild_revision())
+    co_return absl::AbortedError("the cleanup has started before a recovery");
+  if (const auto lost = catalog.lost_controls.find(config.shard_index()); lost != catalog.lost_controls.end()) {
+    ControlBlock replacement;
+    replacement.apply_catalog(catalog.revision, {});
+    history.permit_control_replacement(lost->second, std::move(replacement));
+  }
   History::Turn turn(history, /*is_exclusive=*/true);
   const Version start_version = history.get_ownership().get_next_version();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await turn.wait());
@@ -163,6 +172,11 @@ Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& cat
       FEDPOOL_CO_RETURN_IF_ERROR(co_await inform_members(history, slot));
     }
     control.remove_cut(deleted->snapshot_id);
+  } else if (!control.get_cuts().empty() && control.get_slot_blocks() != catalog.slot_blocks) {
+    // The slots have moved since these cuts were removed, so their addresses must not be cleared.
+    FEDPOOL_COVER("snapshot.outdated_slots_dropped");
+    control = {};
+    control.apply_catalog(catalog.revision, {});
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await history.write_control(std::move(control)));
   co_return false;

@@ -2,6 +2,8 @@
 
 // The changes of one shard's cuts. Each runs within one epoch, and fails with kCancelled if that ends.
 
+#include <map>
+
 #include "client/history/history.h"
 
 namespace fedpool::client {
@@ -11,6 +13,7 @@ struct SnapshotCatalog {
   uint64_t revision = 0;
   uint64_t slot_blocks = 0;
   replication::ControlBlock::SnapshotIds snapshot_ids;  // PENDING and READY.
+  std::map<uint32_t, Version> lost_controls;            // By shard index. See proto::SnapshotTask.
 };
 
 // A cut that is not committed yet. It contains exactly the writes that had started when it was constructed.

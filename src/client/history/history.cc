@@ -5,7 +5,6 @@
 #include "base/backoff.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "client/history/salvage_read.h"
 #include "client/ownership/fence.h"
 #include "replication/epoch.h"
 #include "runtime/parallel.h"
@@ -19,7 +18,6 @@ using replication::kControlBlock;
 constexpr size_t kMaxConcurrentRanges = 64;
 constexpr uint64_t kMaxTrimDataBlocks = 4 * kMiB / kBlockBytes;
 constexpr size_t kMaxTrimExtentCount = 128;
-constexpr Duration kControlRepairTimeout = 5s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
@@ -175,20 +173,24 @@ Task<Status> History::load_control() {
       co_await writer_.get_reader()(kControlBlock, QuorumRead::Mode::kData, kMaxVersion);
   Result<ControlBlock> control = contents.ok() ? ControlBlock() : Result<ControlBlock>(contents.status());
   if (contents.ok() && !contents->data.empty()) control = ControlBlock::decode(contents->data);
-  if (control.ok()) control_ = *control;
-  if (!absl::IsDataLoss(control.status())) co_return control.status();
-  // An absent server may have an intact copy, and the members need time to fetch it.
-  const ShardRoute& route = ownership_->get_route();
-  const TimePoint now = ownership_->get_runtime().get_time();
-  const bool may_have_copy =
-      route.find_unresponsive(kStallTime).any() || find_awaited_salvage_source(route.get_config()) != nullptr;
-  control_loss_time_ = may_have_copy ? TimePoint::max() : std::min(control_loss_time_, now + kControlRepairTimeout);
-  if (now < control_loss_time_) co_return control.status();
-  // No write is preserved from now on, so the cuts must not return with a copy that becomes readable again.
+  is_control_lost_ = absl::IsDataLoss(control.status());
+  if (control.ok()) {
+    control_ = *control;
+    // A recovery may have brought back the cut of a deleted snapshot, whose slot a resize has made live.
+    for (const replication::Cut& cut : control->get_cuts()) {
+      if (cut.snapshot_id <= ownership_->get_route().get_config().loss_revision()) control_.hide_cut(cut.snapshot_id);
+    }
+  }
+  if (!absl::IsDataLoss(control.status()) || !control_replacement_) co_return control.status();
+  const Result<BlockContents> lost =
+      co_await writer_.get_reader()(kControlBlock, QuorumRead::Mode::kAnyVersions, kMaxVersion);
+  if (!lost.ok() || lost->extents.front().version != control_replacement_->first) co_return control.status();
   FEDPOOL_COVER("snapshot.control_block_lost");
-  log_warning("volume_id={} has lost its snapshots in shard {}: {}", to_number(ownership_->get_state().volume_id),
-              ownership_->get_route().get_config().shard_index(), get_message(control.status()));
-  co_return co_await write_control({});
+  co_return co_await write_control(control_replacement_->second);
+}
+
+void History::permit_control_replacement(Version version, ControlBlock replacement) {
+  control_replacement_.emplace(version, std::move(replacement));
 }
 
 Task<Status> History::write_control(ControlBlock control) {
@@ -196,6 +198,7 @@ Task<Status> History::write_control(ControlBlock control) {
       co_await writer_.write_blocks(kControlBlock, EntryKind::kData, Buffer::copy_from(control.encode())));
   if (control != control_ && !FEDPOOL_PLANTED_BUG("snapshot.keep_preserved_blocks")) preserved_blocks_.clear();
   control_ = std::move(control);
+  is_control_lost_ = false;
   co_return absl::OkStatus();
 }
 

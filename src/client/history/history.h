@@ -66,12 +66,18 @@ class History {
   [[nodiscard]] bool lacks_space() const;
   // Asks those replicas again, and returns within kSpacePollInterval.
   Task<> poll_space();
+  // Whether the last read of the control block has found no intact copy.
+  [[nodiscard]] bool is_control_lost() const { return is_control_lost_; }
   // The next epoch waits for the queue from now on.
   void start_draining();
   // Call once the write is committed. `prior_extents` are the versions that it has replaced, if they are known.
   void preserve_write(std::unique_ptr<QueuedWrite> write, std::optional<ExtentList> prior_extents);
   // Returns a nonempty prefix of `blocks` whose preservation takes little time, once the queued writes are preserved.
   Task<Result<BlockRange>> find_trim_prefix(BlockRange blocks, TimePoint deadline);
+
+  // Lets `replacement` take the place of the control block, if that has `version` and no intact copy. Until then, or
+  // until a copy is readable again, no write is preserved, and the tenant's writes stop at the tail limit.
+  void permit_control_replacement(Version version, replication::ControlBlock replacement);
 
   [[nodiscard]] Ownership& get_ownership() const { return *ownership_; }
   // These three require an exclusive turn.
@@ -107,7 +113,8 @@ class History {
   BlockSet preserved_blocks_;  // Some of those for which a later write needs no entry, until the cuts change.
   IntrusiveList<Turn> queue_;
   size_t exclusive_count_ = 0;
-  TimePoint control_loss_time_ = TimePoint::max();  // When an unreadable control block counts as lost.
+  std::optional<std::pair<Version, replication::ControlBlock>> control_replacement_;
+  bool is_control_lost_ = false;
   bool is_draining_ = false;
   Ownership::Wakeup queue_advanced_{*ownership_};
   TaskScope tasks_;

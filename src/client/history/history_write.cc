@@ -47,12 +47,18 @@ Task<bool> HistoryWrite::send_reference(const ExtentList& sources, bool is_urgen
   co_return true;
 }
 
+Task<bool> HistoryWrite::send_corrupt_reference(const ExtentList& sources) {
+  has_corrupt_sources_ = true;
+  return send_reference(sources, /*is_urgent=*/true);
+}
+
 Task<> HistoryWrite::run_round(const ExtentList& sources, bool is_deferrable) {
   const ShardRoute& route = ownership_.get_route();
   MemberRequests requests(ownership_, replication::FrameType::kWrite, addresses_, make_options(ownership_), *this);
   requests.get_header().version = uncommitted_.version;
   requests.get_header().probe_flags = replication::RequestHeader::kRewrite;
   if (is_deferrable) requests.get_header().probe_flags |= replication::RequestHeader::kDeferrable;
+  if (has_corrupt_sources_) requests.get_header().probe_flags |= replication::RequestHeader::kCorruptSource;
   if (!sources.empty()) requests.set_link_sources(sources);
   requests.add_succeeded(stored_members_);
   for (const size_t index : MemberIndices(requests.get_unsent() & ~route.get_standbys())) requests.send_request(index);

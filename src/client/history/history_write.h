@@ -16,6 +16,8 @@ class HistoryWrite final : private EpochWaiter {
   // Sends a link to `sources`, or zeros if there are none. Unless it is urgent, each replica stores it with its next
   // commit. Returns whether the write has committed.
   Task<bool> send_reference(const ExtentList& sources, bool is_urgent);
+  // The same for sources of which no server has an intact copy.
+  Task<bool> send_corrupt_reference(const ExtentList& sources);
   // Completes the write quorum. `data` must be the contents of the sources. Fails as QuorumWrite::replicate().
   Task<Status> send_data(Buffer data);
   // Requires that later writes of all the addresses have committed.
@@ -31,6 +33,7 @@ class HistoryWrite final : private EpochWaiter {
   BlockRange addresses_;
   UncommittedWrite uncommitted_;
   MemberSet stored_members_;
+  bool has_corrupt_sources_ = false;
   std::optional<ScopedIncrement> deferral_;  // Set while the write need not hurry.
   Condition changed_{ownership_.get_runtime()};
 };

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "base/test_hooks.h"
 #include "replication/epoch.h"
 
@@ -61,13 +59,10 @@ class SalvageRead final : private ReplyReceiver {
   Condition replied_{gateway_.runtime};
 };
 
-bool is_awaited(const proto::ShardMember& source) { return source.disk_state() != proto::ShardMember::REMOVED; }
-
 }  // namespace
 
 const proto::ShardMember* find_awaited_salvage_source(const proto::ShardConfig& config) {
-  const auto source = std::ranges::find_if(config.salvage_sources(), is_awaited);
-  return source == config.salvage_sources().end() ? nullptr : &*source;
+  return config.salvage_sources().empty() ? nullptr : &config.salvage_sources(0);
 }
 
 Task<Result<BlockContents>> read_from_salvage_sources(Ownership& ownership, VersionedRange block) {
@@ -75,7 +70,6 @@ Task<Result<BlockContents>> read_from_salvage_sources(Ownership& ownership, Vers
   Status status = absl::DataLossError(
       fmt::format("shard {} has no intact copy of block {}", config.shard_index(), block.blocks.begin));
   for (const proto::ShardMember& source : config.salvage_sources()) {
-    if (!is_awaited(source)) continue;
     SalvageRead read(ownership, source);
     std::optional<replication::Reply> reply = co_await read.read_block(block);
     if (reply && reply->header.status == ReplyStatus::kCorrupt) continue;

@@ -111,7 +111,7 @@ Task<Status> SlotWriter::link_run(std::span<const Location> run, Target target) 
   const ShardRoute& route = ownership_.get_route();
   if (target.offset != 0 && (route.find_unresponsive(kStallTime) & route.get_replicas()).any()) {
     contents = co_await read_source(whole.get_addresses(), target.cut);
-    if (!contents.ok()) co_return co_await copy_data(whole, target.cut, target);
+    if (!contents.ok()) co_return co_await copy_data(run, whole, target.cut, target);
   }
   HistoryWrite write(ownership_, {whole.blocks.begin + target.offset, whole.blocks.end + target.offset},
                      EntryKind::kData);
@@ -123,7 +123,7 @@ Task<Status> SlotWriter::link_run(std::span<const Location> run, Target target) 
   if (contents.ok() && has_versions(contents->extents, run))
     co_return co_await write.send_data(std::move(contents->data));
   // The version of the link must never have other contents, so later ones replace it.
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(whole, first_skipped, target));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(run, whole, first_skipped, target));
   write.commit_as_overwritten();
   co_return absl::OkStatus();
 }
@@ -149,19 +149,39 @@ bool SlotWriter::has_absent_member() const {
   return (route.find_unresponsive(kStallTime) & ~route.select_by_disk_state(proto::ShardMember::REMOVED)).any();
 }
 
-Task<Status> SlotWriter::copy_data(Location source, Version first_skipped, Target target) {
+Task<Status> SlotWriter::copy_data(std::span<const Location> run, Location source, Version first_skipped,
+                                   Target target) {
   FEDPOOL_COVER("snapshot.data_copied");
   const Result<BlockContents> contents = co_await read_source(source.get_addresses(), first_skipped);
   if (contents.ok()) co_return co_await write_contents(*contents, source.offset, target);
   if (!absl::IsDataLoss(contents.status())) co_return contents.status();
   const auto [begin, end] = source.blocks;
   if (source.blocks.size() == 1) {
-    co_return co_await write_blocks({begin + target.offset, end + target.offset}, EntryKind::kUnreadable);
+    source.version = std::ranges::find_if(run, [&](const Location& part) { return part.blocks.end > begin; })->version;
+    co_return co_await link_corrupt_block(source, target);
   }
   for (const BlockRange half : {BlockRange{begin, (begin + end) / 2}, {(begin + end) / 2, end}}) {
     source.blocks = half;
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(source, first_skipped, target));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await copy_data(run, source, first_skipped, target));
   }
+  co_return absl::OkStatus();
+}
+
+Task<Status> SlotWriter::link_corrupt_block(Location source, Target target) {
+  const BlockRange entry{source.blocks.begin + target.offset, source.blocks.end + target.offset};
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_write_quorum());
+  HistoryWrite write(ownership_, entry, EntryKind::kData);
+  const ExtentList sources{{source.get_addresses(), source.version}};
+  if (co_await write.send_corrupt_reference(sources)) {
+    FEDPOOL_COVER("snapshot.corrupt_block_linked");
+    // The members then report the entry to the manager.
+    (co_await read_blocks_(entry, QuorumRead::Mode::kData, kMaxVersion)).IgnoreError();
+    co_return absl::OkStatus();
+  }
+  // The next epoch tries again. A member that is only late may have the source.
+  if (has_absent_member()) co_return absl::UnavailableError("a member has not linked a corrupt block");
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_blocks(entry, EntryKind::kUnreadable));
+  write.commit_as_overwritten();
   co_return absl::OkStatus();
 }
 

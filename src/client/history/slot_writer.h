@@ -29,7 +29,7 @@ class SlotWriter {
   // `data` is empty unless `kind` is kData.
   Task<Status> write_blocks(BlockRange addresses, EntryKind kind, Buffer data = {});
   // Writes the contents of `sources`, holes included, by reference where it can.
-  // A block without an intact copy becomes an unreadable entry.
+  // A block without an intact copy is linked as it is, because its fault may end.
   Task<Status> copy_locations(const Locations& sources, Target target);
   // Turns a nonempty prefix of `addresses` into holes, with at most one write, and returns its end.
   Task<Result<uint64_t>> clear_prefix(BlockRange addresses);
@@ -41,7 +41,10 @@ class SlotWriter {
   // Waits while an absent member or salvage source may have the only intact copy. Only a single block is salvaged.
   Task<Result<BlockContents>> read_source(BlockRange addresses, Version first_skipped);
   [[nodiscard]] bool has_absent_member() const;
-  Task<Status> copy_data(Location source, Version first_skipped, Target target);
+  // `source` is a part of `run`.
+  Task<Status> copy_data(std::span<const Location> run, Location source, Version first_skipped, Target target);
+  // Writes an unreadable entry if no write quorum has the version of `source`.
+  Task<Status> link_corrupt_block(Location source, Target target);
   Task<Status> write_contents(const BlockContents& contents, uint64_t source_offset, Target target);
   Task<Status> wait_for_write_quorum();
   [[nodiscard]] bool is_settled_hole(const Extent& extent) const;

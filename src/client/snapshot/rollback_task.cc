@@ -73,14 +73,15 @@ const proto::VolumeSnapshot& get_target(const proto::VolumeLayout& layout) {
   return *std::ranges::find(layout.snapshots(), layout.rollback().snapshot_id(), &proto::VolumeSnapshot::snapshot_id);
 }
 
-// Returns the bytes of `range` that hold data with a version from `first` up to, but excluding, `end`.
-Task<Result<uint64_t>> count_data_bytes(StripedVolume& volume, ShardRange range, Version first, Version end) {
+// Returns the bytes of `range` with a version from `first` up to, but excluding, `end`: those of zeros if `is_zero`,
+// and otherwise those of data.
+Task<Result<uint64_t>> count_bytes(StripedVolume& volume, ShardRange range, bool is_zero, Version first, Version end) {
   uint64_t byte_count = 0;
   while (!range.blocks.empty()) {
     const Result<ExtentList> extents = co_await list_live_extents(volume, range);
     if (!extents.ok()) co_return extents.status();
     for (const Extent& extent : *extents) {
-      if (!extent.is_zero && extent.version >= first && extent.version < end)
+      if (extent.is_zero == is_zero && extent.version >= first && extent.version < end)
         byte_count += extent.blocks.size() * kBlockBytes;
     }
     range.blocks.begin = extents->back().blocks.end;
@@ -216,33 +217,41 @@ class RollbackTask {
 }  // namespace
 
 // The newest snapshot needs an entry for each block that the rollback changes, unless it has one already.
-Task<Result<pool::ShardBytes>> measure_rollback(StripedVolume& volume, const proto::VolumeLayout& layout) {
+Task<Result<pool::RollbackGrowth>> measure_rollback(StripedVolume& volume, const proto::VolumeLayout& layout) {
   const ScopedIncrement in_progress = volume.count_request();
   const proto::VolumeSnapshot& target = get_target(layout);
   const proto::VolumeSnapshot& newest = *std::ranges::find(layout.snapshots().rbegin(), layout.snapshots().rend(),
                                                            proto::VolumeSnapshot::READY, &proto::VolumeSnapshot::state);
   const Result<CutVersions> target_cuts = co_await read_cuts(volume, target);
   if (!target_cuts.ok()) co_return target_cuts.status();
-  pool::ShardBytes byte_counts;
-  if (&newest == &target) co_return byte_counts;
-  const Result<CutVersions> newest_cuts = co_await read_cuts(volume, newest);
-  if (!newest_cuts.ok()) co_return newest_cuts.status();
-  const uint64_t target_end = target.size_bytes() / kBlockBytes;
-  for (const BlockRange blocks : {BlockRange{0, target_end}, {target_end, newest.size_bytes() / kBlockBytes}}) {
-    if (blocks.empty()) continue;
+  pool::RollbackGrowth growth;
+  const auto add_bytes = [&](BlockRange blocks, pool::ShardBytes& byte_counts, auto count_range) -> Task<Status> {
+    if (blocks.empty()) co_return absl::OkStatus();
     const std::vector<ShardRange> ranges = volume.get_map().map_range(blocks);
     const auto measure_range = [&](size_t index) -> Task<Status> {
-      const uint32_t shard_index = ranges[index].shard_index;
-      const Version first = blocks.begin == 0 ? target_cuts->at(shard_index) : Version{};
-      const Result<uint64_t> count =
-          co_await count_data_bytes(volume, ranges[index], first, newest_cuts->at(shard_index));
-      if (count.value_or(0) > 0) byte_counts[shard_index] += *count;
+      const Result<uint64_t> count = co_await count_range(ranges[index]);
+      if (count.value_or(0) > 0) byte_counts[ranges[index].shard_index] += *count;
       co_return count.status();
     };
-    FEDPOOL_CO_RETURN_IF_ERROR(
-        co_await run_until_failure(volume.get_pool().get_runtime(), ranges.size(), kMaxConcurrentParts, measure_range));
+    co_return co_await run_until_failure(volume.get_pool().get_runtime(), ranges.size(), kMaxConcurrentParts,
+                                         measure_range);
+  };
+  const uint64_t target_end = target.size_bytes() / kBlockBytes;
+  const auto count_trimmed = [&](ShardRange range) {
+    return count_bytes(volume, range, /*is_zero=*/true, target_cuts->at(range.shard_index), kMaxVersion);
+  };
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await add_bytes({0, target_end}, growth.max_live_bytes, count_trimmed));
+  if (&newest == &target) co_return growth;
+  const Result<CutVersions> newest_cuts = co_await read_cuts(volume, newest);
+  if (!newest_cuts.ok()) co_return newest_cuts.status();
+  for (const BlockRange blocks : {BlockRange{0, target_end}, {target_end, newest.size_bytes() / kBlockBytes}}) {
+    const auto count_unpreserved = [&](ShardRange range) {
+      const Version first = blocks.begin == 0 ? target_cuts->at(range.shard_index) : Version{};
+      return count_bytes(volume, range, /*is_zero=*/false, first, newest_cuts->at(range.shard_index));
+    };
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await add_bytes(blocks, growth.slot_bytes, count_unpreserved));
   }
-  co_return byte_counts;
+  co_return growth;
 }
 
 Task<Status> roll_back_volume(std::shared_ptr<StripedVolume> volume, const proto::VolumeLayout& layout) {

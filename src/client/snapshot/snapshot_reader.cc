@@ -31,6 +31,11 @@ Status check_agreement(const Locations& locations) {
   return std::ranges::count(locations, kMaxVersion, &Location::version) == 0 ? Status() : make_disagreement_error();
 }
 
+bool is_same_location(const Location& first, const Location& second) {
+  return std::tie(first.blocks, first.kind, first.offset, first.version) ==
+         std::tie(second.blocks, second.kind, second.offset, second.version);
+}
+
 }  // namespace
 
 SnapshotReader::SnapshotReader(ShardSession& session, KnownControlPtr& cache, uint64_t snapshot_id,
@@ -52,27 +57,28 @@ SnapshotReader::SnapshotReader(ShardSession& session, KnownControlPtr& cache, ui
 
 Task<Result<StoredBlocks>> SnapshotReader::read_blocks(BlockRange blocks, LocationCache* locations) {
   locations_ = locations;
-  return run_attempts<StoredBlocks>([this, blocks] { return try_read_blocks(blocks); });
+  return run_attempts<StoredBlocks>(snapshot_id_, [this, blocks] { return try_read_blocks(blocks); });
 }
 
 Task<Result<Locations>> SnapshotReader::locate_blocks(BlockRange blocks) {
-  return run_attempts<Locations>([this, blocks] { return try_locate_blocks(blocks); });
+  return run_attempts<Locations>(snapshot_id_, [this, blocks] { return try_locate_blocks(blocks); });
 }
 
 Task<Result<Locations>> SnapshotReader::list_changes(uint64_t base_snapshot_id, BlockRange blocks) {
-  return run_attempts<Locations>([=, this] { return try_list_changes(base_snapshot_id, blocks); });
+  return run_attempts<Locations>(base_snapshot_id, [=, this] { return try_list_changes(base_snapshot_id, blocks); });
 }
 
 template <typename Value>
-Task<Result<Value>> SnapshotReader::run_attempts(std::function<Task<Result<Value>>()> attempt) {
+Task<Result<Value>> SnapshotReader::run_attempts(uint64_t oldest_snapshot_id,
+                                                 std::function<Task<Result<Value>>()> attempt) {
   TimePoint takeover_time = runtime_.get_time() + kAgreementTimeout;
   for (int failure_count = 0;; ++failure_count) {
     Result<Value> result = co_await attempt();
     // The control block shows the expiry only after a cleanup, and an unchanged block is read without it.
     if (const proto::ShardConfig& config = session_.get_locator().get_route()->get_config();
-        snapshot_id_ <= config.loss_revision()) {
+        oldest_snapshot_id <= config.loss_revision()) {
       co_return absl::NotFoundError(
-          fmt::format("a recovery of shard {} has expired snapshot_id={}", config.shard_index(), snapshot_id_));
+          fmt::format("a recovery of shard {} has expired snapshot_id={}", config.shard_index(), oldest_snapshot_id));
     }
     if (!absl::IsUnavailable(result.status()) && !absl::IsAborted(result.status())) co_return result;
     const TimePoint now = runtime_.get_time();
@@ -96,36 +102,69 @@ Task<Result<Version>> SnapshotReader::probe_control() {
   co_return contents->extents.front().version;
 }
 
+// A version above the probed one may be uncommitted. It is one step ahead, and each step is safe to act on early.
+Task<Result<KnownControlPtr>> SnapshotReader::read_control() {
+  const Result<Version> committed = co_await probe_control();
+  if (!committed.ok()) co_return committed.status();
+  const Result<BlockContents> contents = co_await read_blocks_(kControlBlock, Mode::kData, kMaxVersion);
+  if (!contents.ok()) co_return contents.status();
+  const Version version = replication::find_extent(contents->extents, kControlBlock.begin).version;
+  if (version < *committed || version == kMaxVersion) co_return make_disagreement_error();
+  Result<replication::ControlBlock> block = replication::ControlBlock();
+  if (!contents->data.empty()) block = replication::ControlBlock::decode(contents->data);
+  if (!block.ok()) co_return block.status();
+  co_return cache_ = std::make_shared<KnownControl>(KnownControl{version, *std::move(block)});
+}
+
 Task<Status> SnapshotReader::load_control(uint64_t base_snapshot_id) {
   const auto has_cuts = [&] {
     return !list_cuts().empty() && control_->block.list_read_cuts(base_snapshot_id).size() >= list_cuts().size();
   };
   control_ = cache_;
   if (control_ && has_cuts()) co_return absl::OkStatus();
-  const Result<Version> version = co_await probe_control();
-  if (!version.ok()) co_return version.status();
-  const Result<BlockContents> contents = co_await read_blocks_(kControlBlock, Mode::kData, kMaxVersion);
-  if (!contents.ok()) co_return contents.status();
-  if (replication::find_extent(contents->extents, kControlBlock.begin).version != *version) {
-    co_return make_disagreement_error();
-  }
-  Result<replication::ControlBlock> block = replication::ControlBlock();
-  if (!contents->data.empty()) block = replication::ControlBlock::decode(contents->data);
-  if (!block.ok()) co_return block.status();
-  cache_ = control_ = std::make_shared<KnownControl>(KnownControl{*version, *std::move(block)});
+  const Result<KnownControlPtr> control = co_await read_control();
+  if (!control.ok()) co_return control.status();
+  control_ = *control;
   if (has_cuts()) co_return absl::OkStatus();
   co_return absl::NotFoundError(fmt::format("shard {} has no snapshot with snapshot_id={}",
                                             session_.get_locator().get_route()->get_config().shard_index(),
                                             list_cuts().empty() ? snapshot_id_ : base_snapshot_id));
 }
 
-Task<Status> SnapshotReader::validate_control() {
-  if (FEDPOOL_PLANTED_BUG("snapshot.read_without_validation")) co_return absl::OkStatus();
+// While the cuts stay the same, the block changes only for a merge, which moves each entry once, to an earlier slot. A
+// search can miss an entry that moves meanwhile, but the next search then finds it.
+Task<Result<Locations>> SnapshotReader::search_slots(std::function<Task<Result<Locations>>()> search) {
+  const Result<Locations> locations = co_await search();
+  if (!locations.ok() || FEDPOOL_PLANTED_BUG("snapshot.read_without_validation")) co_return locations;
   const Result<Version> version = co_await probe_control();
-  if (!version.ok() || *version == control_->version) co_return version.status();
+  if (!version.ok()) co_return version.status();
+  if (*version == control_->version) co_return locations;
   FEDPOOL_COVER("snapshot.control_changed_during_read");
-  if (cache_ == control_) cache_ = nullptr;
+  const Result<Locations> repeated = co_await search();
+  if (!repeated.ok()) co_return repeated;
+  const Result<KnownControlPtr> control = co_await read_control();
+  if (!control.ok()) co_return control.status();
+  if (std::ranges::equal((*control)->block.get_cuts(), control_->block.get_cuts()) &&
+      std::ranges::equal(*locations, *repeated, is_same_location))
+    co_return locations;
   co_return absl::AbortedError("the snapshots of a shard keep changing");
+}
+
+Task<Result<Locations>> SnapshotReader::find_overwritten_blocks(Locations locations) {
+  const Version cut = list_cuts().front().version;
+  const uint64_t slot_blocks = control_->block.get_slot_blocks();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(runtime_, read_blocks_, slot_blocks, list_cuts(), locations));
+  const BlockRange holes = find_hole_span(locations);
+  if (holes.empty()) co_return locations;
+  FEDPOOL_COVER("snapshot.retained_version_read");
+  const bool reads_live_block = FEDPOOL_PLANTED_BUG("snapshot.read_live_without_entry");
+  const Result<BlockContents> retained =
+      co_await read_blocks_(holes, Mode::kVersionsOnly, reads_live_block ? kMaxVersion : cut);
+  if (!retained.ok()) co_return retained.status();
+  // Those versions are valid only if the block has no entry afterwards.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(runtime_, read_blocks_, slot_blocks, list_cuts(), locations));
+  fill_from_live_blocks(locations, retained->extents, reads_live_block ? kMaxVersion : cut);
+  co_return locations;
 }
 
 Task<Result<Locations>> SnapshotReader::try_locate_blocks(BlockRange blocks) {
@@ -149,18 +188,9 @@ Task<Result<Locations>> SnapshotReader::try_locate_blocks(BlockRange blocks) {
   fill_from_live_blocks(locations, live->extents, cut);
   if (find_hole_span(locations).empty()) co_return locations;
 
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(runtime_, read_blocks_, slot_blocks, list_cuts(), locations));
-  if (const BlockRange holes = find_hole_span(locations); !holes.empty()) {
-    FEDPOOL_COVER("snapshot.retained_version_read");
-    const bool reads_live_block = FEDPOOL_PLANTED_BUG("snapshot.read_live_without_entry");
-    const Result<BlockContents> retained =
-        co_await read_blocks_(holes, Mode::kVersionsOnly, reads_live_block ? kMaxVersion : cut);
-    if (!retained.ok()) co_return retained.status();
-    // Those versions are valid only if the block has no entry afterwards.
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(runtime_, read_blocks_, slot_blocks, list_cuts(), locations));
-    fill_from_live_blocks(locations, retained->extents, reads_live_block ? kMaxVersion : cut);
-  }
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await validate_control());
+  Result<Locations> found = co_await search_slots([&] { return find_overwritten_blocks(locations); });
+  if (!found.ok()) co_return found;
+  locations = *std::move(found);
   FEDPOOL_CO_RETURN_IF_ERROR(check_agreement(locations));
   if (find_hole_span(locations).empty()) co_return locations;
   if (!is_owner_) co_return make_disagreement_error();
@@ -229,10 +259,12 @@ Task<Result<Locations>> SnapshotReader::try_list_changes(uint64_t base_snapshot_
   if (blocks.end > slot_blocks) co_return absl::DataLossError(fmt::format("block {} is in no slot", blocks.end - 1));
   std::span<const replication::Cut> cuts = control_->block.list_read_cuts(base_snapshot_id);
   cuts = cuts.first(cuts.size() - list_cuts().size());
-  Locations changes{{blocks}};
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(runtime_, read_blocks_, slot_blocks, cuts, changes));
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await validate_control());
-  FEDPOOL_CO_RETURN_IF_ERROR(check_agreement(changes));
+  const Result<Locations> changes = co_await search_slots([&]() -> Task<Result<Locations>> {
+    Locations entries{{blocks}};
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await fill_from_slots(runtime_, read_blocks_, slot_blocks, cuts, entries));
+    co_return entries;
+  });
+  if (changes.ok()) FEDPOOL_CO_RETURN_IF_ERROR(check_agreement(*changes));
   co_return changes;
 }
 

@@ -33,8 +33,9 @@ class SnapshotReader {
 
  private:
   // Repeats `attempt` while it fails with kUnavailable or kAborted. Only the former lets the reader become the owner.
+  // Fails with kNotFound if a recovery has given up the oldest snapshot on which the result depends.
   template <typename Value>
-  Task<Result<Value>> run_attempts(std::function<Task<Result<Value>>()> attempt);
+  Task<Result<Value>> run_attempts(uint64_t oldest_snapshot_id, std::function<Task<Result<Value>>()> attempt);
   Task<Result<StoredBlocks>> try_read_blocks(BlockRange blocks);
   Task<Result<StoredBlocks>> fetch_blocks(BlockRange blocks, const Locations& locations);
   Task<Result<Locations>> try_locate_blocks(BlockRange blocks);
@@ -43,8 +44,12 @@ class SnapshotReader {
   // Sets control_ to a block in which the cuts of both this snapshot and `base_snapshot_id` are visible.
   Task<Status> load_control(uint64_t base_snapshot_id);
   Task<Result<Version>> probe_control();
-  // Fails with kAborted if an entry may have been cleared since control_ was read.
-  Task<Status> validate_control();
+  // Also updates the cache.
+  Task<Result<KnownControlPtr>> read_control();
+  // Returns the result of `search`, which uses control_. Fails with kAborted if that may have missed an entry.
+  Task<Result<Locations>> search_slots(std::function<Task<Result<Locations>>()> search);
+  // Fills the holes of `locations` from the slots, or else from the retained versions.
+  Task<Result<Locations>> find_overwritten_blocks(Locations locations);
   [[nodiscard]] std::span<const replication::Cut> list_cuts() const {
     return control_->block.list_read_cuts(snapshot_id_);
   }

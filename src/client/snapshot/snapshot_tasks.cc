@@ -128,8 +128,10 @@ Task<Status> fence_part(const TaskPart& part) {
   co_return (co_await (*session)->read_blocks({0, 1}, QuorumRead::Mode::kAnyVersions, options)).status();
 }
 
-SnapshotCatalog make_catalog(uint64_t revision, const proto::VolumeLayout& volume) {
-  SnapshotCatalog catalog{revision, volume.slot_blocks()};
+SnapshotCatalog make_catalog(const proto::SnapshotTask& task, const proto::VolumeLayout& volume) {
+  SnapshotCatalog catalog{task.revision(), volume.slot_blocks()};
+  for (const proto::SnapshotTask::LostControl& control : task.lost_controls())
+    catalog.lost_controls[control.shard_index()] = {control.epoch(), control.sequence()};
   for (const proto::VolumeSnapshot& snapshot : volume.snapshots()) {
     if (snapshot.state() != proto::VolumeSnapshot::EXPIRED) catalog.snapshot_ids.insert(snapshot.snapshot_id());
   }
@@ -148,7 +150,7 @@ Task<Status> run_snapshot_task(const proto::SnapshotTask& task, std::vector<std:
     const proto::VolumeLayout& layout = task.volumes(static_cast<int>(index));
     FEDPOOL_CO_RETURN_IF_ERROR(volumes[index]->check_range(0, layout.size_bytes()));
     requests.push_back(volumes[index]->count_request());
-    catalogs.push_back(make_catalog(task.revision(), layout));
+    catalogs.push_back(make_catalog(task, layout));
     for (const uint32_t shard_index : replication::list_volume_shards(layout)) {
       parts.push_back({*volumes[index], catalogs.back(), shard_index});
     }

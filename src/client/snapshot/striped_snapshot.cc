@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/clone/lost_range.h"
 #include "replication/shaped_store.h"
 #include "replication/wire.h"
 #include "runtime/parallel.h"
@@ -69,11 +70,15 @@ Task<Result<Buffer>> StripedSnapshot::read_for_clone(BlockRange blocks, RequestO
   const ScopedIncrement in_progress = volume_->count_request();
   const StripedVolume::PieceLayout layout{blocks.begin * kBlockBytes, length,
                                           volume_->get_map().get_stripe_blocks() * kBlockBytes};
-  const auto read_counted_piece = [&](const StripedVolume::Piece& piece) {
+  const auto read_counted_piece = [&](StripedVolume::Piece piece) -> Task<Result<Buffer>> {
     // The manager divides the pool's IOPS by these counts.
     if (!options.is_above_budget)
       pool_.get_reporter().record_shard_units(piece.target.shard_index, count_io_units(piece.length));
-    return read_piece(piece, options, &clone_locations_);
+    Result<Buffer> data = co_await read_piece(piece, options, &clone_locations_);
+    if (!absl::IsNotFound(data.status())) co_return data;
+    // The shard lacks the cut, or has a loss_revision.
+    co_return add_lost_range(data.status(),
+                             {piece.first_volume_block, piece.first_volume_block + piece.target.blocks.size()});
   };
   if (layout.piece_count == 1) co_return co_await read_counted_piece(volume_->get_piece(layout, 0));
   Buffer data = Buffer::allocate_zeroed(length);

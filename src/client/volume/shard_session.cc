@@ -215,7 +215,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!is_write_quorum_reachable()) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await measure_failover(options, wait_for_write_quorum(options.deadline)));
     }
-    if (!write.data.empty() && lacks_snapshot_space()) {
+    // The manager has reserved what a rollback adds to the slots.
+    if (!write.data.empty() && options.rollback_id == 0 && lacks_snapshot_space()) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_snapshot_space(options.deadline));
     }
     if (!throttle_.has_capacity()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_throttle(options.deadline));
@@ -458,8 +459,13 @@ Task<Status> ShardSession::wait_for_tail_capacity(Ownership& ownership, RequestO
   const proto::ShardMember* source = find_awaited_salvage_source(config);
   if (epochs_.has_had_history() && source != nullptr && is_write_quorum_reachable()) {
     co_return absl::DeadlineExceededError(
-        fmt::format("a snapshot in shard {} may need a block that is corrupt on the replicas; restart {}, or remove it",
+        fmt::format("a snapshot in shard {} may need a block that is corrupt on the replicas; restart {} or, if it is "
+                    "gone for good, run `fedpool server remove` and `fedpool cluster recover`",
                     config.shard_index(), source->server().name()));
+  }
+  if (const History* history = epochs_.find_history(); history != nullptr && history->is_control_lost()) {
+    co_return absl::DeadlineExceededError(fmt::format(
+        "the list of snapshots in shard {} has no intact copy; see `fedpool pool show`", config.shard_index()));
   }
   if (!epochs_.has_had_history() || !ownership.has_full_member())
     co_return make_write_quorum_error(ownership.get_route());
@@ -496,7 +502,9 @@ Task<Result<Buffer>> ShardSession::fill_partial_blocks(Ownership& ownership, con
     replication::copy_blocks(contents->data, data, edge.begin - blocks.begin);
     if (!ownership.get_state().is_clone || FEDPOOL_PLANTED_BUG("clone.partial_write_ignores_source")) continue;
     for (const BlockRange inherited : list_inherited_ranges(contents->extents)) {
-      if (write.source_data.empty()) co_return make_inheritance_error();
+      const auto is_overlapping = [&](BlockRange unread) { return unread.overlaps(inherited); };
+      if (write.source_data.empty() || std::ranges::any_of(write.unread_source_blocks, is_overlapping))
+        co_return make_inheritance_error();
       replication::copy_blocks(replication::slice_blocks(write.source_data, blocks.begin, inherited), data,
                                inherited.begin - blocks.begin);
     }

@@ -21,6 +21,7 @@ struct ShardWrite {
   // For a partial write to a clone. Covers `blocks`, and has the source's contents of list_edges(). If it is empty and
   // an edge is inherited, the write fails with make_inheritance_error(), and no attempt of it has taken effect there.
   Buffer source_data;
+  std::vector<BlockRange> unread_source_blocks;  // Those for which source_data is invalid.
   // The write stores what the blocks inherit, and fails with make_inheritance_error() unless all are inherited. It
   // changes no contents, and so needs no claim.
   bool is_flattening = false;

@@ -158,15 +158,18 @@ Task<Status> StripedVolume::write_partial_clone_piece(VolumeRequest& request, Pi
   write.source_data = Buffer::allocate_zeroed(write.blocks.size() * kBlockBytes);
   Status source_status;
   for (const BlockRange edge : write.list_edges()) {
-    const uint64_t block_offset = edge.begin - write.blocks.begin;
-    const Result<Buffer> data = co_await source_->read_inherited(
-        {edge, {}, {edge}}, piece.first_volume_block + block_offset,
-        {.deadline = get_request_deadline(), .is_above_rate = !request.pending.is_within_budget()});
-    source_status.Update(data.status());
-    if (data.ok()) replication::copy_blocks(*data, write.source_data, block_offset);
+    for (uint64_t index = edge.begin; index < edge.end; ++index) {
+      const BlockRange block{index, index + 1};
+      const uint64_t block_offset = index - write.blocks.begin;
+      const Result<Buffer> data = co_await source_->read_inherited(
+          {block, {}, {block}}, piece.first_volume_block + block_offset,
+          {.deadline = get_request_deadline(), .is_above_rate = !request.pending.is_within_budget()});
+      source_status.Update(data.status());
+      if (data.ok()) replication::copy_blocks(*data, write.source_data, block_offset);
+      // The clone may have its own contents of this block.
+      if (!data.ok()) write.unread_source_blocks.push_back(block);
+    }
   }
-  // As for a read, the source may no longer be needed.
-  if (!source_status.ok()) write.source_data = {};
   const Status final_status = co_await write_piece(request, piece.target.shard_index, std::move(write), piece.io_units);
   co_return final_status == make_inheritance_error() ? source_status : final_status;
 }

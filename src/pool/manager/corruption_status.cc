@@ -86,7 +86,7 @@ std::set<std::string> list_unsearched_servers(const ReplicatedState& state, cons
     const MemberView& member = observations.get_member(record);
     const bool may_store_blocks =
         record.state() == proto::GrantRecord::ACTIVE || is_salvage_source(shard, observations, record);
-    if (may_store_blocks && !member.is_reachable() && !member.peer.is_removed &&
+    if (may_store_blocks && !member.is_reachable() && !member.peer.is_fenced &&
         std::ranges::count(report.searched_grant_ids(), record.grant().grant_id()) == 0) {
       names.insert(member.peer.server.name());
     }
@@ -133,6 +133,8 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
   VolumeBlocks lost_blocks;
   VolumeBlocks salvageable_blocks;
   std::set<std::string> unsearched_servers;
+  std::set<std::string> awaited_servers;
+  std::set<std::string> lost_control_volumes;
   VolumeBlocks hidden_blocks;
   VolumeBlocks lost_entries(/*selects_entries=*/true);
   for (const auto& [server_id, member] : observations.members) {
@@ -146,8 +148,14 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
       for (const proto::CorruptRange& range : report.corrupt_ranges()) {
         VolumeBlocks* blocks = &repairable_blocks;
         const int shard_index = static_cast<int>(report.grant().shard_index());
-        if (shard_index < state.get_shards().size() &&
-            is_unreadable(state.get_shards()[shard_index].config(), observations, report, range)) {
+        if (shard_index >= state.get_shards().size()) continue;
+        const proto::ShardConfig& config = state.get_shards()[shard_index].config();
+        const proto::VolumeLayout* volume = state.find_volume(VolumeId{range.volume_id()});
+        if (volume != nullptr && replication::has_unexpired_snapshot(*volume) && !config.salvage_sources().empty())
+          awaited_servers.merge(list_unsearched_servers(state, observations, report));
+        if (is_unreadable(config, observations, report, range)) {
+          if (volume != nullptr && range.end_block() > replication::kControlBlockIndex)
+            lost_control_volumes.insert(volume->name());
           std::set<std::string> names = list_unsearched_servers(state, observations, report);
           blocks = names.empty() ? &lost_blocks : &salvageable_blocks;
           unsearched_servers.merge(names);
@@ -172,6 +180,18 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
         {proto::POOL_STATE_UNAVAILABLE,
          fmt::format("corrupt blocks fail reads, but absent servers may have intact copies; restart {}: {}",
                      format_name_list(unsearched_servers, kMaxListedRanges), salvageable_blocks.format_ranges())});
+  }
+  if (!awaited_servers.empty()) {
+    reasons.push_back({proto::POOL_STATE_DEGRADED,
+                       fmt::format("writes to volumes with snapshots may wait for the only intact copy of a corrupt "
+                                   "block; restart {} or, {}",
+                                   format_name_list(awaited_servers, kMaxListedRanges), kRecoveryRemedy)});
+  }
+  if (!lost_control_volumes.empty()) {
+    reasons.push_back({proto::POOL_STATE_UNAVAILABLE,
+                       fmt::format("writes wait and snapshots fail reads, because a shard's list of snapshots has no "
+                                   "intact copy; end the disk fault, or delete every snapshot of these volumes: {}",
+                                   format_name_list(lost_control_volumes, kMaxListedRanges))});
   }
   if (!lost_entries.is_empty()) {
     reasons.push_back(

@@ -37,13 +37,11 @@ Manager::Manager(const ServerContext& server, consensus::Group& group, const Rep
     snapshots_.emplace(context_, *server.task_runner, std::bind_front(&Manager::commit_change, this));
     rollbacks_.emplace(
         context_, *server.task_runner,
-        RollbackManager::Callbacks{std::bind_front(&Manager::commit_change, this),
-                                   [this](std::string name) -> Task<Status> {
-                                     FEDPOOL_CO_RETURN_IF_ERROR(
-                                         co_await wait_until_detached(std::move(name), /*is_deletion=*/false));
-                                     co_return co_await commit_interruptions(context_, gateways_);
-                                   },
-                                   [this](VolumeId volume_id) { snapshots_->maybe_start_cleanup(volume_id); }});
+        RollbackManager::Callbacks{
+            std::bind_front(&Manager::commit_change, this), [this](std::string name) -> Task<Status> {
+              FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_until_detached(std::move(name), /*is_deletion=*/false));
+              co_return co_await commit_interruptions(context_, gateways_);
+            }});
   }
   tasks_.spawn(run_reconciler());
   tasks_.spawn(poll_members());

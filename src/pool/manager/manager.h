@@ -97,6 +97,14 @@ class Manager {
           return make_command(context_.state, request, /*can_raise_grants=*/false, get_device_iops());
         };
     }
+    if constexpr (std::is_same_v<Request, proto::CreateVolumeRequest>) {
+      if (snapshots_) {
+        co_return make_response<Request>(co_await snapshots_->get_source_holds().create_volume(
+            request, make_change, [this](PoolLog::CommandFactory make_creation) {
+              return change_catalog(std::move(make_creation), RackRequirement::kReachableCopies);
+            }));
+      }
+    }
     // The loss of any other change is visible. These would silently readmit a key, or delete a volume later.
     constexpr RackRequirement kRequirement =
         std::is_same_v<Request, proto::RevokeCredentialRequest> || std::is_same_v<Request, proto::RestoreVolumeRequest>

@@ -245,8 +245,8 @@ ResponseTask<proto::RecoverPoolRequest> Manager::handle_request(proto::RecoverPo
   if (context_.needs_recovery())
     FEDPOOL_CO_RETURN_IF_ERROR(co_await merge_member_layouts(context_, request.recovery()));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_reports());
-  if (snapshots_) FEDPOOL_CO_RETURN_IF_ERROR(co_await snapshots_->expire_damaged_snapshots(request.recovery()));
   FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_lost_members(context_, request.recovery(), lost_ids));
+  if (snapshots_) FEDPOOL_CO_RETURN_IF_ERROR(co_await snapshots_->expire_damaged_snapshots());
   co_return proto::RecoverPoolRequest::Response();
 }
 

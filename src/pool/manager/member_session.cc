@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kFirstAwardBackoff = 250ms;
 constexpr Duration kMaxAwardBackoff = 5s;
+// Awards of snapshot space alternate with the others.
+constexpr Duration kRefusedAllowanceLifetime = 3 * kMaxAwardBackoff;
 constexpr Duration kFirstAuctionBackoff = 10ms;
 constexpr Duration kOutageRetention = 30min;
 
@@ -113,6 +115,7 @@ void MemberSession::start_ledger_steps() {
 }
 
 void MemberSession::prune_rejections() {
+  std::erase_if(view_.refused_allowances, [&](const auto& entry) { return entry.second <= context_.get_time(); });
   if (view_.rejections.empty()) return;
   auto previous = std::exchange(view_.rejections, {});
   for (const auto& [shard_index, is_replica] : get_shards()) {
@@ -354,6 +357,12 @@ Task<bool> MemberSession::award_grants(market::Purpose purpose, const std::vecto
       delivery_.missing_grant_ids.insert(GrantId{grant.grant_id()});
     }
   }
+  std::vector<bool> raises_allowance;
+  for (const proto::Grant& grant : grants) {
+    const auto held = view_.grants.find(GrantId{grant.grant_id()});
+    raises_allowance.push_back(held != view_.grants.end() &&
+                               held->second.grant().snapshot_bytes() < grant.snapshot_bytes());
+  }
   const auto results = co_await context_.server.auction.award_grants(ledger_stamp_, purpose, make_assignments(grants));
   bool is_successful = true;
   for (size_t index = 0; index < grants.size(); ++index) {
@@ -361,7 +370,9 @@ Task<bool> MemberSession::award_grants(market::Purpose purpose, const std::vecto
     const Status& status = results[index].status();
     if (status.ok()) {
       view_.rejections.erase(grant_id);
+      if (raises_allowance[index]) view_.refused_allowances.erase(grant_id);
     } else if (absl::IsResourceExhausted(status)) {
+      if (raises_allowance[index]) view_.refused_allowances[grant_id] = context_.get_time() + kRefusedAllowanceLifetime;
       Backoff& rejection = view_.rejections[grant_id];
       rejection.record_failure(context_.get_time(), kFirstAwardBackoff, kMaxAwardBackoff);
       rejection.reason = get_message(status);

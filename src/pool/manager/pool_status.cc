@@ -11,6 +11,7 @@
 #include "pool/manager/corruption_status.h"
 #include "pool/reconciler/shard_availability.h"
 #include "pool/snapshots/clone_commands.h"
+#include "pool/snapshots/snapshot_damage.h"
 #include "pool/snapshots/snapshot_space.h"
 #include "pool/state/late_requests.h"
 #include "replication/member_identity.h"
@@ -322,6 +323,7 @@ struct ShardScan::Totals {
   Problems problems;
   uint64_t used_bytes = 0;
   uint64_t slot_bytes = 0;
+  uint64_t confirmed_slot_bytes = 0;
   uint32_t move_count = 0;
   std::vector<proto::MoveStatus> moves;
   size_t unprotected_count = 0;
@@ -349,6 +351,7 @@ struct ShardScan::Totals {
     inspect_copies(state, shard, observations, problems);
     used_bytes += observations.estimate_used_bytes(shard);
     slot_bytes += observations.estimate_slot_bytes(shard);
+    confirmed_slot_bytes += count_confirmed_slot_bytes(observations, shard);
     if (shard.config().copies() > 1 && observations.count_usable(list_standbys(shard)) == 0) ++unprotected_count;
     if (depends_on_one_rack(shard, observations)) ++dependent_count;
     if (is_moving(shard) && ++move_count <= kMaxListedMoveCount) moves.push_back(make_move_status(shard, observations));
@@ -396,9 +399,15 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
   }
   if (!orphan_names.empty()) {
     status.add_warnings(
-        fmt::format("a recovery has damaged the sources of these clones, so unwritten blocks fail to read: {}; "
+        fmt::format("the sources of these clones have lost blocks, so unwritten blocks fail to read: {}; "
                     "restore them from a backup, or delete them",
                     format_name_list(orphan_names, kMaxListedNameCount)));
+  }
+  if (const std::vector<std::string> names = list_damaged_snapshots(state); !names.empty()) {
+    status.add_warnings(
+        fmt::format("a recovery has given up blocks of these snapshots, which expire once no clone "
+                    "needs their other blocks: {}",
+                    format_name_list(names, kMaxListedNameCount)));
   }
   const ShardScan::Totals& totals = scan.get_totals();
   status.set_shard_count(totals.shard_count);
@@ -450,7 +459,7 @@ void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, c
   const ShardScan::Totals& totals = scan.get_totals();
   const Problems& problems = totals.problems;
   status.set_used_bytes(totals.used_bytes - std::min(totals.used_bytes, totals.slot_bytes));
-  status.set_snapshot_used_bytes(totals.slot_bytes);
+  status.set_snapshot_used_bytes(totals.confirmed_slot_bytes);
   status.set_move_count(totals.move_count);
   status.mutable_moves()->Assign(totals.moves.begin(), totals.moves.end());
   status.set_min_copy_count(problems.by_copy_count.empty() ? state.get_target().copies()

@@ -101,13 +101,15 @@ AmountGoals adjust_goals(const ShardEditor& editor, const proto::GrantRecord& re
           get_higher_amounts(requested, add_read_shares(goals.limit, next_count))};
 }
 
-// Snapshot space has awards of its own, so that neither it nor a raised target blocks the other. After a rejection
-// they alternate.
+// Snapshot space has awards of its own, so that neither it nor a raised target blocks the other. Once both are
+// rejected, they alternate.
 bool is_snapshot_award_next(const ShardEditor& editor, const proto::GrantRecord& record, GrantAmounts held,
                             const GrantAmounts& requested) {
   if (std::exchange(held.snapshot_bytes, requested.snapshot_bytes) >= requested.snapshot_bytes) return false;
-  const Backoff* rejection = editor.get_observations().find_rejection(record);
-  return rejection == nullptr || rejection->failure_count % 2 == 0 || covers_amounts(held, requested);
+  const Observations& observations = editor.get_observations();
+  const Backoff* rejection = observations.find_rejection(record);
+  if (rejection == nullptr || !observations.has_refused_allowance(record)) return true;
+  return is_award_due(observations, record) && (rejection->failure_count % 2 == 0 || covers_amounts(held, requested));
 }
 
 // Shrinks first, because a ledger rejects a resize as a whole if one dimension does not fit.
@@ -116,7 +118,7 @@ void resize_grant(ShardEditor& editor, const proto::GrantRecord& record, const G
   const bool is_due = !covers_amounts(held, goals.requested) && is_award_due(editor.get_observations(), record);
   if (retained != held) {
     get_ledger_steps(editor, record).repair_awards.push_back(replace_amounts(record.grant(), retained));
-  } else if (is_due && is_snapshot_award_next(editor, record, held, goals.requested)) {
+  } else if (is_snapshot_award_next(editor, record, held, goals.requested)) {
     GrantAmounts raised = held;
     raised.snapshot_bytes = goals.requested.snapshot_bytes;
     get_ledger_steps(editor, record).growth_awards.push_back(replace_amounts(record.grant(), raised));

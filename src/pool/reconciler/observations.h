@@ -46,7 +46,8 @@ struct MemberView {
   std::optional<double> device_iops;               // See MemberReport.
   TimePoint gossip_alive_time = TimePoint::min();  // When gossip last called the server alive although it was silent.
   std::map<GrantId, Backoff> rejections;
-  TimePoint reclaim_end_time = TimePoint::min();  // Until then, a repair needs the provisional amounts.
+  std::map<GrantId, TimePoint> refused_allowances;  // Until when a rejection of more snapshot_bytes counts.
+  TimePoint reclaim_end_time = TimePoint::min();    // Until then, a repair needs the provisional amounts.
 
   // When the server last became responsive again, and how many recent silences were long enough to start moves.
   TimePoint return_time = TimePoint::min();
@@ -134,6 +135,12 @@ struct Observations {
   }
   // Returns nullptr unless the ledger has rejected the grant's last award.
   [[nodiscard]] const Backoff* find_rejection(const proto::GrantRecord& record) const;
+  // Whether the ledger has recently rejected the grant's last award of snapshot space.
+  [[nodiscard]] bool has_refused_allowance(const proto::GrantRecord& record) const {
+    const auto& allowances = get_member(record).refused_allowances;
+    const auto entry = allowances.find(get_grant_id(record));
+    return entry != allowances.end() && now < entry->second;
+  }
   [[nodiscard]] bool is_usable(const proto::GrantRecord& record) const { return find_report(record) != nullptr; }
   [[nodiscard]] size_t count_usable(const RecordList& records) const;
   [[nodiscard]] bool are_usable(const RecordList& records) const { return count_usable(records) == records.size(); }

@@ -29,12 +29,6 @@ bool may_have_needed_blocks(const proto::ShardRecord& shard, const Observations&
   });
 }
 
-// The config then lists the source as REMOVED, so that no snapshot waits for it. A repair still tries it.
-bool is_given_up(const Observations& observations, const proto::GrantRecord& record) {
-  const health::PeerState& peer = observations.get_member(record).peer;
-  return peer.is_removed && !peer.is_responsive;
-}
-
 }  // namespace
 
 bool is_salvage_source(const proto::ShardRecord& shard, const Observations& observations,
@@ -59,7 +53,6 @@ void update_salvage_sources(proto::ShardRecord& shard, const Observations& obser
       continue;
     proto::ShardMember& source = *sources.Add();
     source.set_grant_id(record.grant().grant_id());
-    if (is_given_up(observations, record)) source.set_disk_state(proto::ShardMember::REMOVED);
     *source.mutable_server() = observations.get_member(record).peer.server;
   }
   *shard.mutable_config()->mutable_salvage_sources() = std::move(sources);
@@ -69,7 +62,7 @@ bool are_salvage_sources_outdated(const proto::ShardRecord& shard, const Observa
   return std::ranges::any_of(shard.config().salvage_sources(), [&](const proto::ShardMember& source) {
     return std::ranges::none_of(shard.grants(), [&](const proto::GrantRecord& record) {
       return record.grant().grant_id() == source.grant_id() && is_salvage_source(shard, observations, record) &&
-             (source.disk_state() == proto::ShardMember::REMOVED) == is_given_up(observations, record) &&
+             source.disk_state() != proto::ShardMember::REMOVED &&
              source.server().address() == observations.get_member(record).peer.server.address();
     });
   });

@@ -7,8 +7,10 @@
 #include "base/name_list.h"
 #include "base/names.h"
 #include "base/quantity.h"
+#include "base/tenant_message.h"
 #include "base/test_hooks.h"
 #include "base/units.h"
+#include "pool/snapshots/snapshot_damage.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/state/retention.h"
 #include "replication/volume_layout.h"
@@ -44,21 +46,22 @@ struct SourceChain {
 
 SourceChain follow_sources(const ReplicatedState& state, const proto::VolumeLayout* volume, uint64_t snapshot_id) {
   int source_count = 0;
-  bool is_damaged = false;
+  bool is_damaged = volume->source().has_lost_blocks();
   for (; is_source_needed(*volume, snapshot_id); ++source_count) {
     if (volume->source().pool_id() != 0)
       return {.source_count = source_count, .is_damaged = is_damaged, .foreign_clone = volume};
     snapshot_id = volume->source().snapshot_id();
     volume = state.find_volume(VolumeId{volume->source().volume_id()});
-    if (find_ready_snapshot(volume, snapshot_id) == nullptr) return {.source_count = source_count, .is_lost = true};
-    is_damaged |= !check_not_damaged(state, *volume, snapshot_id).ok();
+    const VolumeSnapshot* snapshot = find_ready_snapshot(volume, snapshot_id);
+    if (snapshot == nullptr) return {.source_count = source_count, .is_lost = true};
+    is_damaged |= is_snapshot_damaged(state, *volume, *snapshot) || volume->source().has_lost_blocks();
   }
   return {.source_count = source_count, .is_damaged = is_damaged};
 }
 
 Status make_lost_source_error(const ReplicatedState& state, const proto::VolumeLayout& volume) {
-  return absl::FailedPreconditionError(fmt::format("clone {}/{} needs a snapshot that a recovery has expired",
-                                                   state.get_header().name(), volume.name()));
+  return absl::FailedPreconditionError(
+      fmt::format("clone {}/{} inherits blocks that its source has lost", state.get_header().name(), volume.name()));
 }
 
 Result<VolumeSource> make_local_source(const ReplicatedState& state, const std::string& name, uint64_t snapshot_id) {
@@ -71,13 +74,13 @@ Result<VolumeSource> make_local_source(const ReplicatedState& state, const std::
   }
   FEDPOOL_RETURN_IF_ERROR(check_not_retained(pool_name, *volume));
   FEDPOOL_RETURN_IF_ERROR(check_not_encrypted(pool_name, *volume, snapshot->name()));
-  FEDPOOL_RETURN_IF_ERROR(check_not_damaged(state, *volume, snapshot_id));
+  FEDPOOL_RETURN_IF_ERROR(check_complete(state, *volume, *snapshot));
   const SourceChain chain = follow_sources(state, volume, snapshot_id);
-  if (chain.is_lost || chain.is_damaged) return make_lost_source_error(state, *volume);
   if (chain.foreign_clone != nullptr) {
-    return absl::FailedPreconditionError(fmt::format(
-        "snapshot {0}/{1}@{2} needs a source in pool {3}; clone a snapshot that is taken after {0}/{1} is flattened",
-        pool_name, name, snapshot->name(), chain.foreign_clone->source().pool_name()));
+    return absl::FailedPreconditionError(
+        fmt::format("snapshot {0}/{1}@{2} needs a source in another pool; clone a snapshot that is taken after {0}/{1} "
+                    "is flattened",
+                    pool_name, name, snapshot->name()));
   }
   if (chain.source_count >= kMaxCloneDepth) {
     return absl::FailedPreconditionError(
@@ -94,7 +97,7 @@ Result<VolumeSource> make_local_source(const ReplicatedState& state, const std::
   return source;
 }
 
-// The manager of the other pool checks the snapshot afterwards, in make_foreign_clone_command().
+// The manager of the other pool checks the snapshot in make_foreign_clone_command().
 Result<VolumeSource> make_foreign_source(const ReplicatedState& state, VolumeSource source) {
   for (const std::string& name : {source.pool_name(), source.volume_name(), source.snapshot_name()})
     FEDPOOL_RETURN_IF_ERROR(validate_name(name));
@@ -108,23 +111,25 @@ Result<VolumeSource> make_foreign_source(const ReplicatedState& state, VolumeSou
   }
   source.set_state(VolumeSource::FLATTENING);
   source.clear_flattened_revision();
+  source.clear_has_lost_blocks();
   return source;
 }
 
 }  // namespace
 
-bool needs_source(const proto::VolumeLayout& volume) {
+bool needs_source(const ReplicatedState& state, const proto::VolumeLayout& volume) {
   const auto oldest = std::ranges::find_if(
       volume.snapshots(), [](const VolumeSnapshot& snapshot) { return snapshot.state() != VolumeSnapshot::EXPIRED; });
   const bool has_snapshot =
       oldest != volume.snapshots().end() && !FEDPOOL_PLANTED_BUG("clone.release_source_of_snapshot");
-  return is_source_needed(volume, has_snapshot ? oldest->snapshot_id() : kLiveSnapshotId);
+  return is_source_needed(volume, has_snapshot ? oldest->snapshot_id() : kLiveSnapshotId) ||
+         is_flattening_unverified(state, volume);
 }
 
 CloneSources list_clone_sources(const ReplicatedState& state) {
   CloneSources clone_names;
   for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
-    if (const VolumeSource& source = volume.source(); source.pool_id() == 0 && needs_source(volume))
+    if (const VolumeSource& source = volume.source(); source.pool_id() == 0 && needs_source(state, volume))
       clone_names[{VolumeId{source.volume_id()}, source.snapshot_id()}].push_back(volume.name());
     for (const VolumeSnapshot& snapshot : volume.snapshots()) {
       for (const proto::ForeignClone& clone : snapshot.foreign_clones())
@@ -140,17 +145,19 @@ Status check_no_clone(const ReplicatedState& state, const proto::VolumeLayout& v
   for (const auto& [source, clone_names] : list_clone_sources(state)) {
     if (source.first != VolumeId{volume.volume_id()} || source.second != snapshot_id.value_or(source.second)) continue;
     if (const VolumeSnapshot* snapshot = find_ready_snapshot(&volume, source.second)) {
-      return absl::FailedPreconditionError(fmt::format(
-          "snapshot {}/{}@{} is the source of {}; delete each clone, or flatten it and delete its earlier snapshots",
-          state.get_header().name(), volume.name(), snapshot->name(),
-          format_name_list(clone_names, kMaxListedNameCount)));
+      const auto describe_clones = [&](const std::vector<std::string>& names) {
+        return fmt::format(
+            "snapshot {}/{}@{} is the source of {}; delete each clone, or flatten it and delete its earlier snapshots",
+            state.get_header().name(), volume.name(), snapshot->name(), format_name_list(names, kMaxListedNameCount));
+      };
+      std::vector<std::string> own_names = clone_names;
+      if (std::erase_if(own_names, [](const std::string& name) { return name.find('/') != std::string::npos; }) > 0)
+        own_names.emplace_back("a clone in another pool");
+      return add_tenant_message(absl::FailedPreconditionError(describe_clones(clone_names)),
+                                describe_clones(own_names));
     }
   }
   return absl::OkStatus();
-}
-
-bool is_source_lost(const ReplicatedState& state, const proto::VolumeLayout& volume) {
-  return follow_sources(state, &volume, kLiveSnapshotId).is_lost;
 }
 
 bool is_source_incomplete(const ReplicatedState& state, const proto::VolumeLayout& volume) {
@@ -158,14 +165,10 @@ bool is_source_incomplete(const ReplicatedState& state, const proto::VolumeLayou
   return chain.is_lost || chain.is_damaged;
 }
 
-Status check_not_damaged(const ReplicatedState& state, const proto::VolumeLayout& volume, uint64_t snapshot_id) {
-  const auto& shards = state.get_shards();
-  for (const uint32_t index : replication::list_volume_shards(volume)) {
-    if (std::cmp_greater_equal(index, shards.size()) || snapshot_id > shards[index].config().loss_revision()) continue;
-    return absl::FailedPreconditionError(fmt::format("a recovery has given up shard {} of snapshot_id={} of {}/{}",
-                                                     index, snapshot_id, state.get_header().name(), volume.name()));
-  }
-  return absl::OkStatus();
+Status check_complete(const ReplicatedState& state, const proto::VolumeLayout& volume, const VolumeSnapshot& snapshot) {
+  FEDPOOL_RETURN_IF_ERROR(check_not_damaged(state, volume, snapshot));
+  const SourceChain chain = follow_sources(state, &volume, snapshot.snapshot_id());
+  return chain.is_lost || chain.is_damaged ? make_lost_source_error(state, volume) : absl::OkStatus();
 }
 
 Status check_not_encrypted(const std::string& pool_name, const proto::VolumeLayout& volume,
@@ -245,22 +248,34 @@ Result<proto::PoolCommand> make_flatten_command(const ReplicatedState& state,
     return absl::FailedPreconditionError(
         fmt::format("volume {}/{} is no clone", state.get_header().name(), request.name()));
   }
-  if (is_source_lost(state, *volume)) return make_lost_source_error(state, *volume);
   proto::PoolCommand command;
-  if (volume->source().state() != VolumeSource::LINKED) return command;
+  // The lost blocks may have been overwritten since.
+  const bool is_complete = volume->source().state() == VolumeSource::FLATTENED && !volume->source().has_lost_blocks();
+  if (is_complete || volume->source().state() == VolumeSource::FLATTENING) return command;
   (*command.add_volumes() = *volume).mutable_source()->set_state(VolumeSource::FLATTENING);
   add_event(command, "flatten_started", "started to flatten volume " + volume->name());
   return command;
 }
 
-proto::PoolCommand make_flattened_command(const ReplicatedState& state, VolumeId volume_id) {
+proto::PoolCommand make_flattened_command(const ReplicatedState& state, VolumeId volume_id, bool has_lost_blocks) {
   proto::PoolCommand command;
   const proto::VolumeLayout* volume = state.find_volume(volume_id);
   if (volume == nullptr || volume->source().state() != VolumeSource::FLATTENING) return command;
   VolumeSource& source = *(*command.add_volumes() = *volume).mutable_source();
   source.set_state(VolumeSource::FLATTENED);
+  source.set_has_lost_blocks(has_lost_blocks);
   source.set_flattened_revision(state.get_snapshot().revision() + 1);
-  add_event(command, "flatten_completed", "flattened volume " + volume->name());
+  add_event(
+      command, "flatten_completed",
+      "flattened volume " + volume->name() + (has_lost_blocks ? ", without the blocks that its source has lost" : ""));
+  return command;
+}
+
+proto::PoolCommand make_lost_blocks_command(const ReplicatedState& state, VolumeId volume_id) {
+  proto::PoolCommand command;
+  const proto::VolumeLayout* volume = state.find_volume(volume_id);
+  if (volume != nullptr && volume->source().state() == VolumeSource::FLATTENING && !volume->source().has_lost_blocks())
+    (*command.add_volumes() = *volume).mutable_source()->set_has_lost_blocks(true);
   return command;
 }
 

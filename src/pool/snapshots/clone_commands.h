@@ -22,20 +22,20 @@ inline constexpr int kMaxForeignCloneCount = 1000;
 // The names of the clones, also in other pools, that need each snapshot, by its volume and snapshot_id.
 using CloneSources = std::map<std::pair<VolumeId, uint64_t>, std::vector<std::string>>;
 
-// A clone needs its source until it is flattened, and has no snapshot from before that.
-bool needs_source(const proto::VolumeLayout& volume);
+// A clone needs its source until it is flattened, and has no snapshot from before that. After a recovery, it may need
+// it again.
+bool needs_source(const ReplicatedState& state, const proto::VolumeLayout& volume);
 CloneSources list_clone_sources(const ReplicatedState& state);
 // Fails with kFailedPrecondition if a clone needs that READY snapshot of `volume`, or without `snapshot_id` any of
 // them.
 Status check_no_clone(const ReplicatedState& state, const proto::VolumeLayout& volume,
                       std::optional<uint64_t> snapshot_id = std::nullopt);
-// Whether the live blocks of `volume` need a snapshot of this pool that has expired or is gone, directly or through
-// other clones.
-bool is_source_lost(const ReplicatedState& state, const proto::VolumeLayout& volume);
-// As is_source_lost(), but also true if one of those snapshots is damaged.
+// Whether the live blocks of `volume` need a snapshot of this pool that is damaged or gone, directly or through other
+// clones, or a flattening has found lost blocks.
 bool is_source_incomplete(const ReplicatedState& state, const proto::VolumeLayout& volume);
-// Fails with kFailedPrecondition if a recovery has given up the snapshot's blocks in a shard, which fail their reads.
-Status check_not_damaged(const ReplicatedState& state, const proto::VolumeLayout& volume, uint64_t snapshot_id);
+// Fails with kFailedPrecondition if the snapshot is damaged, or needs one of this pool that is damaged or gone.
+Status check_complete(const ReplicatedState& state, const proto::VolumeLayout& volume,
+                      const proto::VolumeSnapshot& snapshot);
 
 // Fails with kFailedPrecondition if a clone would inherit ciphertext.
 Status check_not_encrypted(const std::string& pool_name, const proto::VolumeLayout& volume,
@@ -51,7 +51,9 @@ Result<proto::PoolCommand> make_foreign_clone_command(const ReplicatedState& sta
 // Removes the records of those clones in the pool `clone_pool_id` from the next volume that has one.
 proto::PoolCommand make_clone_release_command(const ReplicatedState& state, PoolId clone_pool_id,
                                               const std::set<uint32_t>& clone_volume_ids);
-// Records the success of a FLATTEN task.
-proto::PoolCommand make_flattened_command(const ReplicatedState& state, VolumeId volume_id);
+// Records that a FLATTEN task has copied all blocks, or all that a recovery has left.
+proto::PoolCommand make_flattened_command(const ReplicatedState& state, VolumeId volume_id, bool has_lost_blocks);
+// Records that a FLATTEN task has stopped at an unreadable block.
+proto::PoolCommand make_lost_blocks_command(const ReplicatedState& state, VolumeId volume_id);
 
 }  // namespace fedpool::pool

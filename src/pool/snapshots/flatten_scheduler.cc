@@ -3,6 +3,8 @@
 #include "base/backoff.h"
 #include "base/log.h"
 #include "pool/snapshots/clone_commands.h"
+#include "pool/snapshots/snapshot_damage.h"
+#include "pool/snapshots/source_holds.h"
 
 namespace fedpool::pool {
 namespace {
@@ -43,7 +45,7 @@ std::string FlattenScheduler::report_data_loss(VolumeId volume_id) {
 bool FlattenScheduler::is_task_due(VolumeId volume_id) const {
   const proto::VolumeLayout* volume = context_.state.find_volume(volume_id);
   return context_.state.get_phase() == proto::PoolHeader::ACTIVE && !context_.needs_recovery() && volume != nullptr &&
-         volume->source().state() == proto::VolumeSource::FLATTENING && !is_source_lost(context_.state, *volume);
+         volume->source().state() == proto::VolumeSource::FLATTENING;
 }
 
 Task<> FlattenScheduler::flatten_volume(VolumeId volume_id) {
@@ -68,19 +70,35 @@ Task<Status> FlattenScheduler::run_task(VolumeId volume_id, bool may_use_gateway
   ++task_count_;
   // Only the end of the manager cancels this task, so the count needs no guard.
   Status status;
-  if (is_task_due(volume_id)) {
-    proto::SnapshotTask task;
-    task.set_pool_id(context_.state.get_header().pool_id());
-    task.set_pool_name(context_.state.get_header().name());
-    task.set_kind(proto::SnapshotTask::FLATTEN);
-    *task.add_volumes() = *context_.state.find_volume(volume_id);
-    status = co_await dispatcher_.run_task(task, may_use_gateway, kTaskTimeout);
-    if (status.ok())
-      status = co_await context_.log.commit_command([&] { return make_flattened_command(context_.state, volume_id); });
-  }
+  if (is_task_due(volume_id))
+    status = co_await run_admitted_task(*context_.state.find_volume(volume_id), may_use_gateway);
   --task_count_;
   task_ended_.notify_one();
   co_return status;
+}
+
+Task<Status> FlattenScheduler::run_admitted_task(proto::VolumeLayout volume, bool may_use_gateway) {
+  const ReplicatedState& state = context_.state;
+  const VolumeId volume_id{volume.volume_id()};
+  const uint64_t recovery_revision = get_recovery_revision(state, volume);
+  // The hold may have ended with an earlier flattening, or in a recovery. The task also copies without one.
+  if (volume.source().pool_id() != 0) (co_await hold_foreign_source(context_, volume)).IgnoreError();
+  proto::SnapshotTask task;
+  task.set_pool_id(state.get_header().pool_id());
+  task.set_pool_name(state.get_header().name());
+  task.set_kind(proto::SnapshotTask::FLATTEN);
+  *task.add_volumes() = volume;
+  const Status status = co_await dispatcher_.run_task(task, may_use_gateway, kTaskTimeout);
+  const bool may_mark = context_.server.endpoint.is_version_gate_open();
+  const bool is_finished = status.ok() || (may_mark && status == make_lost_blocks_error());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.log.commit_command([&]() -> Result<proto::PoolCommand> {
+    if (!is_finished)
+      return may_mark && absl::IsDataLoss(status) ? make_lost_blocks_command(state, volume_id) : proto::PoolCommand();
+    if (get_recovery_revision(state, volume) != recovery_revision)
+      return absl::AbortedError("a recovery may have given up some of its writes");
+    return make_flattened_command(state, volume_id, /*has_lost_blocks=*/!status.ok());
+  }));
+  co_return is_finished ? absl::OkStatus() : status;
 }
 
 }  // namespace fedpool::pool

@@ -25,6 +25,7 @@ class FlattenScheduler {
   [[nodiscard]] bool is_task_due(VolumeId volume_id) const;
   Task<> flatten_volume(VolumeId volume_id);
   Task<Status> run_task(VolumeId volume_id, bool may_use_gateway);
+  Task<Status> run_admitted_task(proto::VolumeLayout volume, bool may_use_gateway);
 
   ManagerContext& context_;
   TaskDispatcher& dispatcher_;

@@ -6,6 +6,7 @@
 
 #include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/snapshot_commands.h"
+#include "pool/snapshots/snapshot_damage.h"
 #include "pool/state/catalog_commands.h"
 #include "pool/state/retention.h"
 #include "replication/volume_layout.h"
@@ -16,11 +17,17 @@ namespace {
 using proto::VolumeRollback;
 using proto::VolumeSnapshot;
 
-Status discard_newer_snapshots(const ReplicatedState& state, proto::VolumeLayout& volume, proto::PoolCommand& command) {
+Status discard_newer_snapshots(const ReplicatedState& state, const proto::RollBackVolumeRequest& request,
+                               proto::VolumeLayout& volume, proto::PoolCommand& command) {
   size_t count = 0;
   for (; !volume.snapshots().empty(); ++count) {
     const VolumeSnapshot& newest = *volume.snapshots().rbegin();
     if (newest.snapshot_id() <= volume.rollback().snapshot_id()) break;
+    if (request.has_newest_snapshot_id() && newest.snapshot_id() > request.newest_snapshot_id()) {
+      return absl::FailedPreconditionError(
+          fmt::format("snapshot {}/{}@{} was created after the command began; repeat the command to discard it too",
+                      state.get_header().name(), volume.name(), newest.name()));
+    }
     FEDPOOL_RETURN_IF_ERROR(check_deletable(state, volume, newest));
     volume.mutable_snapshots()->RemoveLast();
   }
@@ -41,7 +48,6 @@ Status start_rollback(const ReplicatedState& state, const proto::RollBackVolumeR
     return absl::FailedPreconditionError(
         fmt::format("another command has rolled volume {}/{} back meanwhile", pool_name, volume.name()));
   }
-  FEDPOOL_RETURN_IF_ERROR(check_not_damaged(state, volume, request.snapshot_id()));
   const auto snapshot = std::ranges::find(volume.snapshots(), request.snapshot_id(), &VolumeSnapshot::snapshot_id);
   if (snapshot == volume.snapshots().end()) {
     return absl::NotFoundError(
@@ -51,6 +57,7 @@ Status start_rollback(const ReplicatedState& state, const proto::RollBackVolumeR
     return absl::FailedPreconditionError(
         fmt::format("snapshot {}/{}@{} has expired", pool_name, volume.name(), snapshot->name()));
   }
+  FEDPOOL_RETURN_IF_ERROR(check_complete(state, volume, *snapshot));
   if (has_pending_snapshot(volume)) {
     return absl::FailedPreconditionError(
         fmt::format("a snapshot of volume {}/{} is being created; repeat the command once that has ended", pool_name,
@@ -82,6 +89,13 @@ bool is_rollback_target(const proto::VolumeLayout& volume, uint64_t snapshot_id)
   return replication::is_in_progress(volume.rollback()) && volume.rollback().snapshot_id() == snapshot_id;
 }
 
+bool is_rollback_target_intact(const ReplicatedState& state, const proto::VolumeLayout& volume) {
+  const auto target =
+      std::ranges::find(volume.snapshots(), volume.rollback().snapshot_id(), &VolumeSnapshot::snapshot_id);
+  return target != volume.snapshots().end() && target->state() == VolumeSnapshot::READY &&
+         !is_snapshot_damaged(state, volume, *target);
+}
+
 Result<proto::PoolCommand> make_rollback_command(const ReplicatedState& state,
                                                  const proto::RollBackVolumeRequest& request) {
   const proto::VolumeLayout* stored = find_requested_volume(state, request);
@@ -94,7 +108,7 @@ Result<proto::PoolCommand> make_rollback_command(const ReplicatedState& state,
               fmt::format("rolling volume {} back to snapshot {}", volume.name(), volume.rollback().snapshot_name()));
   }
   if (request.discards_newer() && volume.rollback().state() == VolumeRollback::COPYING)
-    FEDPOOL_RETURN_IF_ERROR(discard_newer_snapshots(state, volume, command));
+    FEDPOOL_RETURN_IF_ERROR(discard_newer_snapshots(state, request, volume, command));
   return command.events().empty() ? proto::PoolCommand() : command;
 }
 
@@ -119,15 +133,17 @@ proto::PoolCommand make_rollback_step_command(const ReplicatedState& state, Volu
   VolumeRollback& rollback = *(*command.add_volumes() = *stored).mutable_rollback();
   if (finished.state() == VolumeRollback::COPYING) {
     rollback.set_state(VolumeRollback::FINISHING);
-  } else if (finished.state() == VolumeRollback::FINISHING) {
+  } else if (finished.state() == VolumeRollback::FINISHING && is_rollback_target_intact(state, *stored)) {
     rollback.set_state(VolumeRollback::FINISHED);
     add_event(command, "rollback_finished",
               fmt::format("rolled volume {} back to snapshot {}", stored->name(), rollback.snapshot_name()));
   } else {
     rollback.set_state(VolumeRollback::ABORTED);
-    add_event(command, "rollback_aborted",
-              fmt::format("aborted the rollback of volume {} to snapshot {}; each block has either contents",
-                          stored->name(), rollback.snapshot_name()));
+    add_event(
+        command, "rollback_aborted",
+        fmt::format("aborted the rollback of volume {} to snapshot {}{}", stored->name(), rollback.snapshot_name(),
+                    finished.state() == VolumeRollback::FINISHING ? ", because a recovery gave up writes to it"
+                                                                  : "; each block has either contents"));
   }
   return command;
 }

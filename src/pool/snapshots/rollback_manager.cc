@@ -10,6 +10,7 @@
 #include "pool/manager/change_confirmation.h"
 #include "pool/snapshots/rollback_commands.h"
 #include "pool/snapshots/snapshot_commands.h"
+#include "pool/snapshots/snapshot_damage.h"
 #include "pool/snapshots/snapshot_space.h"
 #include "pool/state/catalog_commands.h"
 #include "replication/volume_layout.h"
@@ -21,6 +22,8 @@ using proto::VolumeRollback;
 using Request = proto::RollBackVolumeRequest;
 
 constexpr Duration kPollDuration = 5s;
+// For the next request of a command, after the response to its last. A later one repeats the preparation.
+constexpr Duration kPollGapTimeout = 3s;
 // Long enough for the start of a move.
 constexpr Duration kAllowanceTimeout = 8s;
 // For a new manager to learn the attachments.
@@ -34,6 +37,15 @@ bool has_granted(const Observations& observations, const proto::ShardRecord& sha
     const proto::GrantReport* report = observations.find_report(*replica);
     return report == nullptr ||
            report->grant().snapshot_bytes() >= observations.shards[shard.shard_index()].get_min_snapshot_bytes();
+  });
+}
+
+// Trims can take the slots beyond their allowance, and so into the capacity that the trimmed blocks have left.
+bool has_live_space(const Observations& observations, const proto::ShardRecord& shard, uint64_t live_bytes) {
+  return std::ranges::all_of(list_final_replicas(shard), [&](const proto::GrantRecord* replica) {
+    const proto::GrantReport* report = observations.find_report(*replica);
+    return report == nullptr || report->slot_bytes() <= report->grant().snapshot_bytes() ||
+           report->used_bytes() + live_bytes <= report->grant().capacity_bytes();
   });
 }
 
@@ -84,29 +96,56 @@ ResponseTask<Request> RollbackManager::handle_request(Request request) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await change_rollback(request, volume_id));
   } else if (request.aborts()) {
     co_return absl::FailedPreconditionError("the rollback has not started");
-  } else if (find_job() == nullptr) {
-    if (jobs_.contains(volume_id) && jobs_.at(volume_id).is_running)
-      co_return absl::FailedPreconditionError(fmt::format("another rollback of volume {} is starting", request.name()));
-    start_job(volume_id, request.request_id(), request);
+  } else {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await poll_preparation(request));
   }
   const TimePoint deadline = context_.get_time() + kPollDuration;
-  while (find_job() != nullptr && find_job()->is_running && co_await job_ended_.wait_until(deadline)) {
+  while (find_job() != nullptr && find_job()->is_running && !find_job()->is_prepared &&
+         co_await job_changed_.wait_until(deadline)) {
   }
   const Status status = find_job() != nullptr ? find_job()->status : Status();
   Request::Response response;
   if (!is_recorded()) {
-    FEDPOOL_CO_RETURN_IF_ERROR(status);
+    if (!absl::IsCancelled(status)) FEDPOOL_CO_RETURN_IF_ERROR(status);
     co_return response;
   }
   *response.mutable_rollback() = get_rollback(volume_id);
-  response.set_obstacle(get_message(status));
+  response.set_obstacle(get_message(status) + (absl::IsDataLoss(status) ? "; --abort would end it" : ""));
   const Confirmation confirmation = co_await confirm_catalog(context_);
   FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
   response.set_warning(*confirmation);
   co_return response;
 }
 
+Task<Status> RollbackManager::poll_preparation(const Request& request) {
+  const VolumeId volume_id{request.volume_id()};
+  if (const auto other = jobs_.find(volume_id);
+      other != jobs_.end() && other->second.is_running && other->second.request_id != request.request_id()) {
+    // Its command may have been interrupted. The caller then polls again.
+    const uint64_t poll_count = other->second.poll_count;
+    const TimePoint deadline = context_.get_time() + kPollDuration;
+    while (jobs_.contains(volume_id) && jobs_.at(volume_id).is_running && co_await job_changed_.wait_until(deadline)) {
+    }
+    if (!jobs_.contains(volume_id) || jobs_.at(volume_id).poll_count == poll_count) co_return absl::OkStatus();
+    co_return absl::FailedPreconditionError(fmt::format("another rollback of volume {} is starting", request.name()));
+  }
+  if (const auto last = jobs_.find(volume_id);
+      last == jobs_.end() || last->second.request_id != request.request_id() || absl::IsCancelled(last->second.status))
+    start_job(volume_id, request.request_id(), request);
+  Job& job = jobs_.at(volume_id);
+  ++job.poll_count;
+  job.expiry_time = context_.get_time() + kPollDuration + kPollGapTimeout;
+  if (std::exchange(job.is_prepared, false)) job_changed_.notify_all();
+  co_return absl::OkStatus();
+}
+
 Task<Status> RollbackManager::change_rollback(const Request& request, VolumeId volume_id) {
+  // Otherwise the abort could not end, and the rollback could not continue either.
+  if (request.aborts() && get_rollback(volume_id).state() == VolumeRollback::COPYING) {
+    if (const Confirmation confirmation = co_await confirm_catalog(context_, RackRequirement::kCopies);
+        !confirmation.ok())
+      co_return absl::FailedPreconditionError("nothing was aborted: " + get_message(confirmation.status()));
+  }
   bool has_changed = false;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await callbacks_.commit_change([&]() -> Result<proto::PoolCommand> {
     const VolumeRollback rollback = get_rollback(volume_id);
@@ -132,6 +171,7 @@ void RollbackManager::start_job(VolumeId volume_id, uint64_t request_id, std::op
   job.request_id = request_id;
   job.status = absl::OkStatus();
   job.is_running = true;
+  job.is_prepared = false;
   job.task.spawn(run_job(volume_id, job, std::move(request)));
 }
 
@@ -147,60 +187,75 @@ Task<> RollbackManager::run_job(VolumeId volume_id, Job& job, std::optional<Requ
   }
   release_space(job);
   job.is_running = false;
-  job_ended_.notify_all();
+  job_changed_.notify_all();
 }
 
 Task<Status> RollbackManager::start_rollback(Job& job, const Request& request) {
-  const auto run_checks = [&]() -> Task<Status> {
-    Status status = co_await callbacks_.wait_until_detached(request.name());
-    for (const TimePoint deadline = context_.get_time() + kAttachmentTimeout;
-         absl::IsOutOfRange(status) && context_.get_time() < deadline;) {
-      co_await sleep_for(runtime_, kPollInterval);
-      status = co_await callbacks_.wait_until_detached(request.name());
-    }
-    FEDPOOL_CO_RETURN_IF_ERROR(status);
-    // Otherwise the rollback could start, but not end.
-    FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_, RackRequirement::kCopies)).status());
-    const Result<proto::PoolCommand> command = make_rollback_command(context_.state, request);
-    if (!command.ok() || command->volumes().empty()) co_return command.status();
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await reserve_space(job, command->volumes(0)));
-    co_return co_await callbacks_.wait_until_detached(request.name());
+  std::optional<Status> status;
+  TaskScope preparation;
+  const auto run_preparation = [&]() -> Task<> {
+    status = co_await prepare_rollback(job, request);
+    job.is_prepared = status->ok();
+    if (job.is_prepared) job.expiry_time = context_.get_time() + kPollGapTimeout;
+    job_changed_.notify_all();
   };
-  if (const Status status = co_await run_checks(); !status.ok()) {
+  preparation.spawn(run_preparation());
+  while (!status || job.is_prepared) {
+    if (context_.get_time() >= job.expiry_time) {
+      job.is_prepared = false;
+      co_return absl::CancelledError("the command has ended");
+    }
+    co_await job_changed_.wait_until(job.expiry_time);
+  }
+  if (status->ok()) status = co_await callbacks_.wait_until_detached(request.name());
+  if (!status->ok()) {
     // The caller would take other codes for an unknown outcome.
-    const bool keeps_code = absl::IsResourceExhausted(status) || absl::IsNotFound(status);
-    co_return Status(keeps_code ? status.code() : absl::StatusCode::kFailedPrecondition,
-                     "nothing was rolled back: " + get_message(status));
+    const bool keeps_code = absl::IsResourceExhausted(*status) || absl::IsNotFound(*status);
+    co_return Status(keeps_code ? status->code() : absl::StatusCode::kFailedPrecondition,
+                     "nothing was rolled back: " + get_message(*status));
   }
   co_return co_await callbacks_.commit_change([&] { return make_rollback_command(context_.state, request); });
+}
+
+Task<Status> RollbackManager::prepare_rollback(Job& job, const Request& request) {
+  Status status = co_await callbacks_.wait_until_detached(request.name());
+  for (const TimePoint deadline = context_.get_time() + kAttachmentTimeout;
+       absl::IsOutOfRange(status) && context_.get_time() < deadline;) {
+    co_await sleep_for(runtime_, kPollInterval);
+    status = co_await callbacks_.wait_until_detached(request.name());
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  // Otherwise the rollback could start, but not end.
+  FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_, RackRequirement::kCopies)).status());
+  const Result<proto::PoolCommand> command = make_rollback_command(context_.state, request);
+  if (!command.ok() || command->volumes().empty()) co_return command.status();
+  co_return co_await reserve_space(job, command->volumes(0));
 }
 
 Task<Status> RollbackManager::run_step(VolumeId volume_id, Job& job) {
   const ReplicatedState& state = context_.state;
   const proto::VolumeLayout volume = *state.find_volume(volume_id);
+  const uint64_t recovery_revision = get_recovery_revision(state, volume);
   const bool is_copying = volume.rollback().state() == VolumeRollback::COPYING;
   const proto::SnapshotTask task =
       make_task(is_copying ? proto::SnapshotTask::ROLLBACK : proto::SnapshotTask::FENCE, volume);
   // A recovery that keeps the next writes must keep this state too.
   FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_, RackRequirement::kCopies)).status());
   if (is_copying) {
-    const auto target =
-        std::ranges::find(volume.snapshots(), volume.rollback().snapshot_id(), &proto::VolumeSnapshot::snapshot_id);
-    if (target == volume.snapshots().end() || target->state() != proto::VolumeSnapshot::READY)
-      co_return absl::DataLossError("a recovery has expired the snapshot");
     // The shards would otherwise preserve blocks for the discarded snapshots.
-    callbacks_.start_cleanup(volume_id);
     while (state.find_volume(volume_id) != nullptr && needs_cleanup(state, *state.find_volume(volume_id)))
       co_await sleep_for(runtime_, kPollInterval);
+    if (const proto::VolumeLayout* current = state.find_volume(volume_id);
+        current == nullptr || !is_rollback_target_intact(state, *current))
+      co_return absl::DataLossError("a recovery has given up blocks of the snapshot");
     // The reservation of an earlier manager is gone. Without one, the allowances still grow with their use.
     if (job.allowance_bytes.empty()) (co_await reserve_space(job, volume)).IgnoreError();
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await runner_.run_task(task));
   co_return co_await context_.log.commit_command([&] {
     // A recovery may have given up some of the task's writes.
-    const proto::VolumeLayout* current = state.find_volume(volume_id);
-    const bool is_damaged = is_copying && current != nullptr && !replication::has_unexpired_snapshot(*current);
-    return is_damaged ? proto::PoolCommand() : make_rollback_step_command(state, volume_id, volume.rollback());
+    const bool is_outdated = get_recovery_revision(state, volume) != recovery_revision;
+    return is_outdated ? proto::PoolCommand() : make_rollback_step_command(state, volume_id, volume.rollback());
   });
 }
 
@@ -208,10 +263,12 @@ Task<Status> RollbackManager::reserve_space(Job& job, const proto::VolumeLayout&
   const ReplicatedState& state = context_.state;
   Observations& observations = context_.observations;
   const proto::SnapshotTask task = make_task(proto::SnapshotTask::ROLLBACK, volume);
-  const Result<ShardBytes> byte_counts = co_await runner_.measure_rollback(task);
-  if (!byte_counts.ok() || byte_counts->empty()) co_return byte_counts.status();
+  const Result<RollbackGrowth> growth = co_await runner_.measure_rollback(task);
+  if (!growth.ok()) co_return growth.status();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_live_space(growth->max_live_bytes));
+  if (growth->slot_bytes.empty()) co_return absl::OkStatus();
   uint64_t needed_bytes = 0;
-  for (const auto& [index, byte_count] : *byte_counts) needed_bytes += byte_count;
+  for (const auto& [index, byte_count] : growth->slot_bytes) needed_bytes += byte_count;
   const auto make_error = [&](const std::string& cause) {
     return absl::ResourceExhaustedError(fmt::format(
         "the newer snapshots need {} to keep their contents, but {}; delete snapshots, or use --discard-newer",
@@ -222,7 +279,7 @@ Task<Status> RollbackManager::reserve_space(Job& job, const proto::VolumeLayout&
     co_return make_error(fmt::format("the pool's snapshots use {} of its --snapshot-limit of {}",
                                      format_size(used_bytes), format_size(get_snapshot_limit(state.get_target()))));
   }
-  job.allowance_bytes = *byte_counts;
+  job.allowance_bytes = growth->slot_bytes;
   for (const auto& [index, byte_count] : job.allowance_bytes) {
     ShardProgress& progress = observations.shards[index];
     if (progress.rollback_bytes == 0)
@@ -231,10 +288,26 @@ Task<Status> RollbackManager::reserve_space(Job& job, const proto::VolumeLayout&
     context_.notify_shard_change(index);
   }
   const TimePoint deadline = context_.get_time() + kAllowanceTimeout;
-  for (const auto& [index, byte_count] : *byte_counts) {
+  for (const auto& [index, byte_count] : growth->slot_bytes) {
     while (!has_granted(observations, state.get_shards()[static_cast<int>(index)])) {
       if (context_.get_time() >= deadline)
         co_return make_error(fmt::format("the servers of shard {} cannot grant {}", index, format_size(byte_count)));
+      co_await sleep_for(runtime_, kPollInterval);
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> RollbackManager::wait_for_live_space(const ShardBytes& byte_counts) {
+  const TimePoint deadline = context_.get_time() + kAllowanceTimeout;
+  for (const auto& [index, byte_count] : byte_counts) {
+    while (!has_live_space(context_.observations, context_.state.get_shards()[static_cast<int>(index)], byte_count)) {
+      if (context_.get_time() >= deadline) {
+        co_return absl::ResourceExhaustedError(fmt::format(
+            "the snapshots of shard {} use the space of the {} that were trimmed, and its servers cannot grant more; "
+            "add servers, or free space on them",
+            index, format_size(byte_count)));
+      }
       co_await sleep_for(runtime_, kPollInterval);
     }
   }

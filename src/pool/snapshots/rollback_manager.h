@@ -13,6 +13,8 @@ namespace fedpool::pool {
 // The part of a manager that rolls volumes back. Its own server runs the tasks, because no gateway has such a volume
 // attached. See journal/rollback.md.
 // Invariant: the task of a state starts only after a catalog with that state is confirmed.
+// Invariant: only a request that arrives after the preparation starts a rollback, so an interrupted command starts
+// none.
 class RollbackManager {
  public:
   struct Callbacks {
@@ -20,8 +22,6 @@ class RollbackManager {
     std::function<Task<Status>(PoolLog::CommandFactory)> commit_change;
     // Takes the name of a volume, and fails unless no client has attached it.
     std::function<Task<Status>(std::string)> wait_until_detached;
-    // Frees the deleted snapshots of a volume in the background.
-    std::function<void(VolumeId)> start_cleanup;
   };
 
   RollbackManager(ManagerContext& context, TaskRunner& runner, Callbacks callbacks);
@@ -35,6 +35,9 @@ class RollbackManager {
     uint64_t request_id = 0;
     Status status;  // Why the preparation has failed, or else the latest step.
     bool is_running = true;
+    bool is_prepared = false;    // It waits for the next request.
+    uint64_t poll_count = 0;     // Of the requests before the start.
+    TimePoint expiry_time;       // Of a preparation that no request has polled.
     ShardBytes allowance_bytes;  // What it has added to each ShardProgress::rollback_bytes.
     TaskScope task;
   };
@@ -43,11 +46,16 @@ class RollbackManager {
   // Without `request`, continues the recorded rollback.
   void start_job(VolumeId volume_id, uint64_t request_id, std::optional<proto::RollBackVolumeRequest> request);
   Task<> run_job(VolumeId volume_id, Job& job, std::optional<proto::RollBackVolumeRequest> request);
-  // Changes nothing if it fails.
+  // Starts, continues or waits for the preparation of a rollback that is not recorded.
+  Task<Status> poll_preparation(const proto::RollBackVolumeRequest& request);
+  // These two change nothing if they fail.
   Task<Status> start_rollback(Job& job, const proto::RollBackVolumeRequest& request);
+  Task<Status> prepare_rollback(Job& job, const proto::RollBackVolumeRequest& request);
   Task<Status> run_step(VolumeId volume_id, Job& job);
   // Returns once the members have granted the space for what the newer snapshots must keep.
   Task<Status> reserve_space(Job& job, const proto::VolumeLayout& volume);
+  // Returns once the grants have room for that many further live bytes.
+  Task<Status> wait_for_live_space(const ShardBytes& byte_counts);
   void release_space(Job& job);
   Task<Status> change_rollback(const proto::RollBackVolumeRequest& request, VolumeId volume_id);
   [[nodiscard]] proto::VolumeRollback get_rollback(VolumeId volume_id) const;
@@ -57,7 +65,7 @@ class RollbackManager {
   Runtime& runtime_ = context_.server.runtime;
   TaskRunner& runner_;
   Callbacks callbacks_;
-  Condition job_ended_{runtime_};
+  Condition job_changed_{runtime_};
   std::map<VolumeId, Job> jobs_;  // The latest of each volume.
   TaskScope tasks_;
 };

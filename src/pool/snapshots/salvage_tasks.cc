@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <set>
 
+#include "pool/manager/change_confirmation.h"
 #include "pool/reconciler/salvage_rules.h"
 #include "pool/snapshots/snapshot_commands.h"
+#include "replication/control_block.h"
+#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -17,8 +20,7 @@ std::set<VolumeId> list_waiting_volumes(const ReplicatedState& state, const Obse
   std::set<VolumeId> volume_ids;
   for (const proto::ShardRecord& shard : state.get_shards()) {
     const auto is_absent_source = [&](const proto::GrantRecord& record) {
-      return is_salvage_source(shard, observations, record) && !observations.get_member(record).is_reachable() &&
-             !observations.get_member(record).peer.is_removed;
+      return is_salvage_source(shard, observations, record) && !observations.get_member(record).is_reachable();
     };
     if (shard.config().salvage_sources().empty() || std::ranges::any_of(shard.grants(), is_absent_source)) continue;
     for (const proto::GrantRecord* replica : list_replicas(shard)) {
@@ -32,13 +34,55 @@ std::set<VolumeId> list_waiting_volumes(const ReplicatedState& state, const Obse
   return volume_ids;
 }
 
+std::set<VolumeId> list_lost_control_volumes(const Observations& observations) {
+  std::set<VolumeId> volume_ids;
+  for (const auto& [server_id, member] : observations.members) {
+    for (const auto& [grant_id, report] : member.grants) {
+      for (const proto::CorruptRange& range : report.corrupt_ranges()) {
+        if (member.is_reachable() && range.is_lost() && range.end_block() > replication::kControlBlockIndex)
+          volume_ids.insert(VolumeId{range.volume_id()});
+      }
+    }
+  }
+  return volume_ids;
+}
+
 }  // namespace
 
-Task<> run_salvage_tasks(ManagerContext& context, TaskDispatcher& dispatcher) {
+Task<Status> replace_lost_controls(ManagerContext& context, TaskRunner& local_runner, VolumeId volume_id) {
+  const ReplicatedState& state = context.state;
+  const auto make_task = [&]() -> std::optional<proto::SnapshotTask> {
+    const proto::VolumeLayout* volume = state.find_volume(volume_id);
+    if (volume == nullptr || replication::has_unexpired_snapshot(*volume)) return std::nullopt;
+    proto::SnapshotTask task = make_snapshot_task(state, proto::SnapshotTask::CLEANUP);
+    *task.add_volumes() = *volume;
+    return task;
+  };
+  std::optional<proto::SnapshotTask> task = make_task();
+  if (!task) co_return absl::OkStatus();
+  const Result<VolumeInspection> inspection = co_await local_runner.inspect_volume(*task);
+  if (!inspection.ok() || inspection->lost_controls.empty()) co_return inspection.status();
+  // The inspected versions may have the cut of a snapshot that is newer than the first task.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await context.group.confirm_leadership());
+  task = make_task();
+  if (!task) co_return absl::OkStatus();
+  FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context, RackRequirement::kCopies)).status());
+  for (const auto& [shard_index, version] : inspection->lost_controls) {
+    proto::SnapshotTask::LostControl& control = *task->add_lost_controls();
+    control.set_shard_index(shard_index);
+    control.set_epoch(version.epoch);
+    control.set_sequence(version.sequence);
+  }
+  co_return co_await local_runner.run_task(*task);
+}
+
+Task<> run_salvage_tasks(ManagerContext& context, TaskDispatcher& dispatcher, TaskRunner& local_runner) {
   const ReplicatedState& state = context.state;
   while (true) {
     co_await sleep_for(context.server.runtime, kCheckInterval);
     if (context.needs_recovery()) continue;
+    for (const VolumeId volume_id : list_lost_control_volumes(context.observations))
+      (co_await replace_lost_controls(context, local_runner, volume_id)).IgnoreError();
     for (const VolumeId volume_id : list_waiting_volumes(state, context.observations)) {
       const proto::VolumeLayout* volume = state.find_volume(volume_id);
       if (volume == nullptr || volume->slot_blocks() == 0) continue;

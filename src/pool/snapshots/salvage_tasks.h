@@ -7,6 +7,11 @@ namespace fedpool::pool {
 
 // Only an owner can fetch an overwritten block for a snapshot from a salvage source. Once the sources have returned,
 // this gives such a volume an owner, in case no tenant does. Never returns.
-Task<> run_salvage_tasks(ManagerContext& context, TaskDispatcher& dispatcher);
+// Also calls replace_lost_controls() for each control block that a replica reports as lost.
+Task<> run_salvage_tasks(ManagerContext& context, TaskDispatcher& dispatcher, TaskRunner& local_runner);
+
+// Replaces each control block of the volume that has no intact copy, which stops the volume's writes to that shard.
+// Does nothing while the volume has a snapshot, which needs the block if its fault ends.
+Task<Status> replace_lost_controls(ManagerContext& context, TaskRunner& local_runner, VolumeId volume_id);
 
 }  // namespace fedpool::pool

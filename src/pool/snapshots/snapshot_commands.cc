@@ -9,6 +9,7 @@
 #include "base/units.h"
 #include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/rollback_commands.h"
+#include "pool/snapshots/snapshot_damage.h"
 #include "pool/state/retention.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/control_block.h"
@@ -65,7 +66,7 @@ Status add_snapshot(const ReplicatedState& state, VolumeSnapshot snapshot, proto
     return absl::AlreadyExistsError(fmt::format("snapshot {}@{} already exists", volume_name, snapshot.name()));
   if (!are_slots_in_use(state, volume)) {
     volume.set_slot_blocks(replication::choose_slot_blocks(count_largest_part_blocks(state, volume)));
-    volume.set_cleaned_revision(snapshot.snapshot_id());
+    if (!is_flattening_unverified(state, volume)) volume.set_cleaned_revision(snapshot.snapshot_id());
   }
   const int max_count = std::min<int>(kMaxSnapshotCount, replication::count_slots(volume.slot_blocks()));
   if (volume.snapshots_size() >= max_count) {
@@ -226,6 +227,7 @@ Result<proto::PoolCommand> make_hold_command(const ReplicatedState& state,
         fmt::format("snapshot {}@{} {}", volume_name, snapshot->name(),
                     snapshot->state() == VolumeSnapshot::EXPIRED ? "has expired" : "is being created"));
   }
+  if (request.is_held()) FEDPOOL_RETURN_IF_ERROR(check_not_damaged(state, volume, *snapshot));
   snapshot->set_is_held(request.is_held());
   const std::string verb = request.is_held() ? "held" : "released";
   add_event(command, "snapshot_" + verb, fmt::format("{} snapshot {}@{}", verb, volume.name(), snapshot->name()));
@@ -241,34 +243,6 @@ proto::PoolCommand make_expiry_command(const ReplicatedState& state, VolumeId vo
   volume.set_removal_revision(get_next_revision(state));
   add_event(command, "snapshot_expired",
             fmt::format("the expendable snapshot {}@{} expired because {}", volume.name(), snapshot->name(), cause));
-  return command;
-}
-
-proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::set<uint32_t>& shard_indices) {
-  proto::PoolCommand command;
-  const CloneSources sources = list_clone_sources(state);
-  for (const proto::VolumeLayout& stored : state.get_snapshot().volumes()) {
-    const auto must_expire = [&](const VolumeSnapshot& snapshot) {
-      return snapshot.state() != VolumeSnapshot::EXPIRED &&
-             !sources.contains({VolumeId{stored.volume_id()}, snapshot.snapshot_id()});
-    };
-    if (std::ranges::none_of(stored.snapshots(), must_expire) ||
-        std::ranges::none_of(replication::list_volume_shards(stored),
-                             [&](uint32_t index) { return shard_indices.contains(index); })) {
-      continue;
-    }
-    proto::VolumeLayout& volume = *command.add_volumes() = stored;
-    remove_pending_snapshot(state, volume);
-    for (VolumeSnapshot& snapshot : *volume.mutable_snapshots()) {
-      if (!must_expire(snapshot)) continue;
-      snapshot.set_state(VolumeSnapshot::EXPIRED);
-      snapshot.set_is_held(false);
-    }
-    volume.set_removal_revision(get_next_revision(state));
-    add_event(command, "snapshot_expired",
-              fmt::format("the snapshots of volume {} expired because a recovery gave up writes to it", volume.name()));
-    break;
-  }
   return command;
 }
 
@@ -300,11 +274,8 @@ bool has_pending_snapshot(const proto::VolumeLayout& volume) {
 }
 
 bool needs_cleanup(const ReplicatedState& state, const proto::VolumeLayout& volume) {
-  if (volume.slot_blocks() == 0) return false;
-  // A rebuild sets the same rebuild_revision in the config of every shard that a volume uses.
-  const uint32_t shard_index = replication::list_shard_indices(volume.segments(0)).front();
-  const uint64_t rebuild_revision = state.get_shards().at(static_cast<int>(shard_index)).config().rebuild_revision();
-  return volume.cleaned_revision() < std::max(volume.removal_revision(), rebuild_revision);
+  return volume.slot_blocks() != 0 &&
+         volume.cleaned_revision() < std::max(volume.removal_revision(), get_recovery_revision(state, volume));
 }
 
 Status fit_live_range(const ReplicatedState& state, proto::VolumeLayout& resized_volume) {

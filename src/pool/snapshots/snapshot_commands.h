@@ -40,10 +40,6 @@ Result<proto::PoolCommand> make_hold_command(const ReplicatedState& state,
 // The snapshot must be READY.
 proto::PoolCommand make_expiry_command(const ReplicatedState& state, VolumeId volume_id, uint64_t snapshot_id,
                                        std::string_view cause);
-// Expires every snapshot of the next volume that has one, and has blocks in one of the shards. Those may have lost
-// slot entries, and a read would then return the contents of a later snapshot. The source of a clone stays, because the
-// clone needs its blocks in the other shards; see check_not_damaged().
-proto::PoolCommand make_loss_command(const ReplicatedState& state, const std::set<uint32_t>& shard_indices);
 // Records the success of a CLEANUP task with `task_revision`.
 proto::PoolCommand make_cleanup_command(const ReplicatedState& state, VolumeId volume_id, uint64_t task_revision);
 
@@ -53,7 +49,7 @@ Status check_deletable(const ReplicatedState& state, const proto::VolumeLayout& 
 // Fails with kFailedPrecondition if a snapshot of the volume is held, or has a clone in another pool.
 Status check_no_hold(const ReplicatedState& state, const proto::VolumeLayout& volume);
 bool has_pending_snapshot(const proto::VolumeLayout& volume);
-// Whether a shard may have a cut without a record: after a removal, and after a rebuild of the pool's group.
+// Whether a shard may have a cut without a record: after a removal, and after a recovery.
 bool needs_cleanup(const ReplicatedState& state, const proto::VolumeLayout& volume);
 // Keeps the live blocks of `resized_volume` below its slots, which move if they are empty. Fails with
 // kFailedPrecondition if the blocks would reach a slot that is in use, or the control block.

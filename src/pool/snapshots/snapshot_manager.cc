@@ -8,9 +8,11 @@
 #include "base/backoff.h"
 #include "base/log.h"
 #include "base/quantity.h"
+#include "base/test_hooks.h"
 #include "pool/manager/change_confirmation.h"
 #include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/salvage_tasks.h"
+#include "pool/snapshots/snapshot_damage.h"
 #include "pool/snapshots/snapshot_space.h"
 #include "replication/volume_layout.h"
 
@@ -35,16 +37,18 @@ constexpr Duration kLimitTimeout = 2s;
 constexpr Duration kAllowanceTimeout = 8s;
 // Also the time that members have to report the effect of an expiry.
 constexpr Duration kExpiryCheckInterval = 1s;
-constexpr Duration kCloneCheckInterval = 5s;
+// Bounds the time that a series of changes spends on searches for damaged snapshots.
+constexpr Duration kDamageCheckInterval = 1s;
+constexpr Duration kVerificationTimeout = 5s;
 constexpr Duration kSpacePollInterval = 100ms;
 
 }  // namespace
 
 SnapshotManager::SnapshotManager(ManagerContext& context, TaskRunner& local_runner, ChangeCommitter commit_change)
-    : context_(context), commit_change_(std::move(commit_change)), dispatcher_(context.server.runtime, local_runner) {
-  tasks_.spawn(resume_cleanups());
+    : context_(context), commit_change_(std::move(commit_change)), local_runner_(local_runner) {
+  tasks_.spawn(follow_recoveries());
   tasks_.spawn(expire_snapshots());
-  tasks_.spawn(run_salvage_tasks(context_, dispatcher_));
+  tasks_.spawn(run_salvage_tasks(context_, dispatcher_, local_runner_));
 }
 
 bool SnapshotManager::is_any_locked(const VolumeIds& volume_ids) const {
@@ -93,7 +97,6 @@ Task<Result<uint64_t>> SnapshotManager::create_with_lock(const proto::CreateSnap
     maybe_start_cleanup(volume_id);
   }
   volumes_unlocked_.notify_all();
-  snapshots_changed_.notify_all();
   co_return snapshot_id;
 }
 
@@ -186,21 +189,14 @@ Task<> SnapshotManager::expire_snapshots() {
     co_await sleep_for(context_.server.runtime, kExpiryCheckInterval);
     if (context_.needs_recovery()) continue;
     if (!find_expendable_snapshot(state)) {
-      // The deletion or flattening of a clone notifies nothing.
-      const bool has_clones = !list_clone_sources(state).empty();
-      co_await snapshots_changed_.wait_until(has_clones ? context_.get_time() + kCloneCheckInterval : TimePoint::max());
+      co_await snapshots_changed_.wait();
+      continue;
     }
     if (!choose_expiring_snapshot(state, context_.observations)) continue;
-    // The cleanups in progress may free enough. Later ones do not delay the expiry.
-    const TimePoint deadline = context_.get_time() + kMaxCleanupRetryDelay;
-    for (const VolumeId volume_id : VolumeIds(cleaning_ids_)) {
-      while (cleaning_ids_.contains(volume_id) && context_.get_time() < deadline)
-        co_await sleep_for(context_.server.runtime, kSpacePollInterval);
-    }
+    co_await wait_for_cleanups();
     co_await sleep_for(context_.server.runtime, kExpiryCheckInterval);
-    std::optional<SnapshotRef> snapshot;
     (co_await commit_change_([&] {
-      snapshot = choose_expiring_snapshot(state, context_.observations);
+      const std::optional<SnapshotRef> snapshot = choose_expiring_snapshot(state, context_.observations);
       // While the volume's slots cannot be cleared, a further expiry would free nothing.
       if (!snapshot || needs_cleanup(state, *state.find_volume(snapshot->volume_id))) return proto::PoolCommand();
       return make_expiry_command(state, snapshot->volume_id, snapshot->snapshot_id,
@@ -208,33 +204,40 @@ Task<> SnapshotManager::expire_snapshots() {
                                      ? "the pool reached its snapshot limit"
                                      : "no server can grant more snapshot space");
     })).IgnoreError();
-    if (snapshot) maybe_start_cleanup(snapshot->volume_id);
   }
 }
 
-Task<Status> SnapshotManager::expire_damaged_snapshots(proto::PoolRecovery recovery) {
-  std::set<uint32_t> shard_indices;
-  for (const proto::ShardRecovery& shard : recovery.shards()) {
-    if (shard.may_lack_known_writes()) shard_indices.insert(shard.shard_index());
+// They may free enough. Writes continue above the limit, so only a shortage cannot wait.
+Task<> SnapshotManager::wait_for_cleanups() {
+  const ReplicatedState& state = context_.state;
+  const uint64_t revision = state.get_snapshot().revision();
+  const TimePoint deadline = context_.get_time() + kMaxCleanupRetryDelay;
+  for (const VolumeId volume_id : VolumeIds(cleaning_ids_)) {
+    const auto is_cleaning = [&] {
+      const proto::VolumeLayout* volume = state.find_volume(volume_id);
+      return volume != nullptr && volume->cleaned_revision() < revision && needs_cleanup(state, *volume);
+    };
+    while (is_cleaning() && (context_.get_time() < deadline || !choose_blocking_snapshot(state, context_.observations)))
+      co_await sleep_for(context_.server.runtime, kSpacePollInterval);
   }
-  for (bool is_finished = shard_indices.empty(); !is_finished;) {
-    std::optional<VolumeId> volume_id;
+}
+
+Task<Status> SnapshotManager::expire_damaged_snapshots() {
+  for (bool is_finished = false; !is_finished;) {
     FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.log.commit_command([&] {
-      proto::PoolCommand command = make_loss_command(context_.state, shard_indices);
-      if (!command.volumes().empty()) volume_id = VolumeId{command.volumes(0).volume_id()};
+      proto::PoolCommand command = make_loss_command(context_.state, context_.server.endpoint.is_version_gate_open());
+      is_finished = command.volumes().empty();
       return command;
     }));
-    if (volume_id) maybe_start_cleanup(*volume_id);
-    is_finished = !volume_id;
   }
   co_return absl::OkStatus();
 }
 
 ResponseTask<proto::SetSnapshotHoldRequest> SnapshotManager::handle_request(proto::SetSnapshotHoldRequest request) {
-  const Status status = co_await commit_change_([&] { return make_hold_command(context_.state, request); });
-  snapshots_changed_.notify_all();
-  FEDPOOL_CO_RETURN_IF_ERROR(status);
-  const Confirmation confirmation = co_await confirm_catalog(context_);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change_([&] { return make_hold_command(context_.state, request); }));
+  // The loss of a hold would be silent. That of a clone is added again.
+  const Confirmation confirmation = co_await confirm_catalog(
+      context_, request.is_held() ? RackRequirement::kCopies : RackRequirement::kReachableCopies);
   FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
   proto::SetSnapshotHoldRequest::Response response;
   response.set_warning(*confirmation);
@@ -244,9 +247,6 @@ ResponseTask<proto::SetSnapshotHoldRequest> SnapshotManager::handle_request(prot
 ResponseTask<proto::DeleteSnapshotRequest> SnapshotManager::handle_request(proto::DeleteSnapshotRequest request) {
   co_await release_snapshots();
   const Status status = co_await commit_change_([&] { return make_delete_command(context_.state, request); });
-  snapshots_changed_.notify_all();
-  if (const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name()))
-    maybe_start_cleanup(VolumeId{volume->volume_id()});
   // A caller that repeats an unconfirmed deletion takes kNotFound for its confirmation.
   if (!status.ok() && !absl::IsNotFound(status)) co_return status;
   const Confirmation confirmation = co_await confirm_catalog(context_);
@@ -258,6 +258,15 @@ ResponseTask<proto::DeleteSnapshotRequest> SnapshotManager::handle_request(proto
 }
 
 ResponseTask<proto::FlattenVolumeRequest> SnapshotManager::handle_request(proto::FlattenVolumeRequest request) {
+  // The caller would take FLATTENED for the result.
+  const auto is_unverified = [&] {
+    const proto::VolumeLayout* volume = context_.state.find_volume(request.name());
+    return volume != nullptr && is_flattening_unverified(context_.state, *volume);
+  };
+  for (const TimePoint deadline = context_.get_time() + kVerificationTimeout; is_unverified();) {
+    if (!co_await snapshots_changed_.wait_until(deadline))
+      co_return absl::UnavailableError("the clone has not been verified since the recovery");
+  }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change_([&] { return make_flatten_command(context_.state, request); }));
   const Confirmation confirmation = co_await confirm_catalog(context_);
   FEDPOOL_CO_RETURN_IF_ERROR(confirmation.status());
@@ -270,22 +279,33 @@ ResponseTask<proto::FlattenVolumeRequest> SnapshotManager::handle_request(proto:
 
 ResponseTask<proto::ListIndependentClonesRequest> SnapshotManager::handle_request(
     proto::ListIndependentClonesRequest request) {
-  // A deposed manager may not know of a clone.
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_change_([] { return proto::PoolCommand(); }));
   proto::ListIndependentClonesRequest::Response response;
+  if (request.volume_ids().empty()) co_return response;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await source_holds_.retire_volume_ids(std::ranges::max(request.volume_ids())));
   for (const uint32_t volume_id : request.volume_ids()) {
     const proto::VolumeLayout* volume = context_.state.find_volume(VolumeId{volume_id});
-    if (volume == nullptr || !needs_source(*volume)) response.add_volume_ids(volume_id);
+    if (volume == nullptr || !needs_source(context_.state, *volume)) response.add_volume_ids(volume_id);
   }
-  if (!response.volume_ids().empty()) FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
+  // The source may be deleted afterwards, so no recovery may bring the dependency back.
+  if (!response.volume_ids().empty())
+    FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_, RackRequirement::kCopies)).status());
   co_return response;
 }
 
 void SnapshotManager::handle_command(const proto::PoolCommand& command) {
   for (const proto::VolumeLayout& volume : command.volumes()) {
+    maybe_start_cleanup(VolumeId{volume.volume_id()});
     flatten_scheduler_.maybe_start_task(volume);
     if (std::ranges::any_of(volume.snapshots(), &proto::VolumeSnapshot::foreign_clones_size))
       foreign_clones_.start_polling();
+  }
+  for (const proto::ShardRecord& shard : command.shards()) {
+    if (const uint64_t revision = get_recovery_revision(shard.config()); revision != 0)
+      has_new_recovery_ |= std::exchange(recovery_revisions_[shard.shard_index()], revision) != revision;
+  }
+  if (has_new_recovery_ || !command.volumes().empty() || !command.deleted_volume_ids().empty()) {
+    has_unchecked_change_ = true;
+    snapshots_changed_.notify_all();
   }
 }
 
@@ -298,18 +318,33 @@ ResponseTask<proto::FinishTaskRequest> SnapshotManager::handle_request(proto::Fi
   co_return proto::FinishTaskRequest::Response();
 }
 
-Task<> SnapshotManager::resume_cleanups() {
+Task<> SnapshotManager::follow_recoveries() {
+  const ReplicatedState& state = context_.state;
   co_await sleep_for(context_.server.runtime, 0s);  // The constructor runs inside the group's callback.
-  while (context_.needs_recovery()) co_await context_.changed.wait();
-  for (const proto::VolumeLayout& volume : context_.state.get_snapshot().volumes())
-    maybe_start_cleanup(VolumeId{volume.volume_id()});
+  while (true) {
+    while (context_.needs_recovery()) co_await context_.changed.wait();
+    if (std::exchange(has_new_recovery_, false)) {
+      for (const proto::VolumeLayout& volume : state.get_snapshot().volumes())
+        maybe_start_cleanup(VolumeId{volume.volume_id()});
+    }
+    // A damaged source expires with the last clone that needs it.
+    has_unchecked_change_ = false;
+    if (state.get_phase() == proto::PoolHeader::ACTIVE && !list_damaged_snapshots(state).empty() &&
+        !(co_await expire_damaged_snapshots()).ok())
+      has_unchecked_change_ = true;
+    const TimePoint check_time = context_.get_time() + kDamageCheckInterval;
+    while (!has_new_recovery_ && (!has_unchecked_change_ || context_.get_time() < check_time))
+      co_await snapshots_changed_.wait_until(has_unchecked_change_ ? check_time : TimePoint::max());
+  }
 }
 
 bool SnapshotManager::is_cleanup_due(VolumeId volume_id) const {
   const proto::VolumeLayout* volume = context_.state.find_volume(volume_id);
   // The end of a creation starts the cleanup again.
   return context_.state.get_phase() == proto::PoolHeader::ACTIVE && !context_.needs_recovery() && volume != nullptr &&
-         !locked_ids_.contains(volume_id) && (has_pending_snapshot(*volume) || needs_cleanup(context_.state, *volume));
+         !locked_ids_.contains(volume_id) &&
+         (has_pending_snapshot(*volume) || needs_cleanup(context_.state, *volume) ||
+          is_flattening_unverified(context_.state, *volume));
 }
 
 void SnapshotManager::maybe_start_cleanup(VolumeId volume_id) {
@@ -339,17 +374,43 @@ Task<Status> SnapshotManager::run_cleanup_task(VolumeId volume_id) {
     --cleanup_task_count_;
     cleanup_task_ended_.notify_one();
   };
-  // A revision above that of a cut in progress would make the shards refuse the cut.
+  const ReplicatedState& state = context_.state;
   if (!is_cleanup_due(volume_id)) co_return absl::OkStatus();
-  const uint64_t revision = context_.state.get_snapshot().revision();
-  proto::SnapshotTask task = make_snapshot_task(context_.state, proto::SnapshotTask::CLEANUP);
-  *task.add_volumes() = *context_.state.find_volume(volume_id);
-  FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_)).status());
-  Status status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/true, kCleanupTimeout);
-  if (!status.ok()) status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/false, kCleanupTimeout);
-  FEDPOOL_CO_RETURN_IF_ERROR(status);
+  const uint64_t recovery_revision = get_recovery_revision(state, *state.find_volume(volume_id));
+  // An unavailable shard must not keep the others from freeing their space.
+  const Status verification = co_await verify_volume(volume_id);
+  // A revision above that of a cut in progress would make the shards refuse the cut.
+  const proto::VolumeLayout* volume = state.find_volume(volume_id);
+  if (!is_cleanup_due(volume_id) || has_pending_snapshot(*volume) ||
+      get_recovery_revision(state, *volume) != recovery_revision)
+    co_return verification;
+  proto::SnapshotTask task = make_snapshot_task(state, proto::SnapshotTask::CLEANUP);
+  *task.add_volumes() = *volume;
+  if (volume->slot_blocks() != 0) {
+    // No recovery may bring back a record whose blocks are freed.
+    FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_, RackRequirement::kCopies)).status());
+    Status status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/true, kCleanupTimeout);
+    if (!status.ok()) status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/false, kCleanupTimeout);
+    if (!status.ok()) (co_await replace_lost_controls(context_, local_runner_, volume_id)).IgnoreError();
+    FEDPOOL_CO_RETURN_IF_ERROR(status);
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(verification);
   co_return co_await context_.log.commit_command(
-      [&] { return make_cleanup_command(context_.state, volume_id, revision); });
+      [&] { return make_cleanup_command(state, volume_id, task.revision()); });
+}
+
+Task<Status> SnapshotManager::verify_volume(VolumeId volume_id) {
+  const ReplicatedState& state = context_.state;
+  if (!needs_verification(state, *state.find_volume(volume_id))) co_return absl::OkStatus();
+  proto::SnapshotTask task = make_snapshot_task(state, proto::SnapshotTask::CLEANUP);
+  *task.add_volumes() = *state.find_volume(volume_id);
+  const Result<VolumeInspection> inspection = co_await local_runner_.inspect_volume(task);
+  if (!inspection.ok()) co_return inspection.status();
+  FEDPOOL_COVER("snapshot.volume_verified");
+  co_return co_await context_.log.commit_command([&] {
+    return make_verification_command(state, task.volumes(0), *inspection,
+                                     context_.server.endpoint.is_version_gate_open());
+  });
 }
 
 }  // namespace fedpool::pool

@@ -5,10 +5,10 @@
 
 #include "base/task_scope.h"
 #include "pool/manager/manager_context.h"
-#include "pool/recovery.pb.h"
 #include "pool/snapshots/flatten_scheduler.h"
 #include "pool/snapshots/foreign_clone_monitor.h"
 #include "pool/snapshots/snapshot_commands.h"
+#include "pool/snapshots/source_holds.h"
 #include "pool/snapshots/task_dispatcher.h"
 
 namespace fedpool::pool {
@@ -42,10 +42,9 @@ class SnapshotManager {
   void handle_command(const proto::PoolCommand& command);
   // Call before a deletion that a clone in another pool would prevent.
   Task<> release_snapshots() { return foreign_clones_.release_snapshots(); }
-  // Call before the shards of `recovery` continue without their lost members.
-  Task<Status> expire_damaged_snapshots(proto::PoolRecovery recovery);
-  // Call after the removal of a snapshot of the volume.
-  void maybe_start_cleanup(VolumeId volume_id);
+  SourceHolds& get_source_holds() { return source_holds_; }
+  // Returns once the records show each loss_revision. That also happens without a call.
+  Task<Status> expire_damaged_snapshots();
 
  private:
   [[nodiscard]] bool is_any_locked(const VolumeIds& volume_ids) const;
@@ -56,14 +55,21 @@ class SnapshotManager {
   Task<Status> wait_until_below_limit();
   Task<Status> wait_for_allowances(const proto::SnapshotTask& task);
   Task<> expire_snapshots();
-  Task<> resume_cleanups();
+  // Waits for the cleanups that are due now, unless a shard stays short of space.
+  Task<> wait_for_cleanups();
+  // Reacts to the state that this manager has found, and to each later recovery.
+  Task<> follow_recoveries();
+  void maybe_start_cleanup(VolumeId volume_id);
   [[nodiscard]] bool is_cleanup_due(VolumeId volume_id) const;
   Task<> clean_volume(VolumeId volume_id);
   Task<Status> run_cleanup_task(VolumeId volume_id);
+  Task<Status> verify_volume(VolumeId volume_id);
 
   ManagerContext& context_;
   ChangeCommitter commit_change_;
-  TaskDispatcher dispatcher_;
+  TaskRunner& local_runner_;
+  TaskDispatcher dispatcher_{context_.server.runtime, local_runner_};
+  SourceHolds source_holds_{context_, commit_change_};
   FlattenScheduler flatten_scheduler_{context_, dispatcher_};
   ForeignCloneMonitor foreign_clones_{context_};
   // The volumes with a creation in progress. A shard would refuse the older of two cuts that arrive out of order.
@@ -72,7 +78,11 @@ class SnapshotManager {
   VolumeIds cleaning_ids_;  // Those with a clean_volume().
   size_t cleanup_task_count_ = 0;
   Condition cleanup_task_ended_{context_.server.runtime};
-  // Notified when find_expendable_snapshot() may have gained a result.
+  std::map<uint32_t, uint64_t> recovery_revisions_;  // By shard index, as of the last command.
+  // Until follow_recoveries() has started the cleanups, and has searched for damaged snapshots.
+  bool has_new_recovery_ = true;
+  bool has_unchecked_change_ = true;
+  // Notified after each change of a volume's record, and after each recovery.
   Condition snapshots_changed_{context_.server.runtime};
   TaskScope tasks_;
 };

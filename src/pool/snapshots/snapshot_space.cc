@@ -35,6 +35,17 @@ bool are_slots_counted(const Observations& observations, const proto::ShardRecor
   });
 }
 
+// Whether a replica would lack its headroom even if every report had the confirmed size.
+bool is_shortage_confirmed(const ReplicatedState& state, const Observations& observations,
+                           const proto::ShardRecord& shard) {
+  const uint64_t needed_bytes =
+      count_confirmed_slot_bytes(observations, shard) + compute_headroom_bytes(state, shard.shard_index());
+  return std::ranges::any_of(list_final_replicas(shard), [&](const proto::GrantRecord* replica) {
+    const proto::GrantReport* report = observations.find_report(*replica);
+    return report != nullptr && report->grant().snapshot_bytes() < needed_bytes;
+  });
+}
+
 }  // namespace
 
 uint64_t choose_allowance(const ReplicatedState& state, const Observations& observations,
@@ -60,7 +71,7 @@ bool is_allowance_refused(const Observations& observations, const proto::ShardRe
          std::ranges::any_of(list_final_replicas(shard), [&](const proto::GrantRecord* replica) {
            const proto::GrantReport* report = observations.find_report(*replica);
            return report != nullptr && report->grant().snapshot_bytes() < shard.snapshot_bytes() &&
-                  observations.find_rejection(*replica) != nullptr;
+                  observations.has_refused_allowance(*replica);
          });
 }
 
@@ -69,10 +80,26 @@ bool is_allowance_blocked(const Observations& observations, const proto::ShardRe
          !observations.shards[shard.shard_index()].replica_auctions.reason.empty();
 }
 
+uint64_t count_confirmed_slot_bytes(const Observations& observations, const proto::ShardRecord& shard) {
+  const RecordList replicas = list_replicas(shard);
+  uint64_t slot_bytes = UINT64_MAX;
+  size_t current_count = 0;
+  bool is_any_synchronized = false;
+  for (const proto::GrantRecord* replica : replicas) {
+    const proto::GrantReport* report = observations.find_report(*replica);
+    if (report == nullptr || !report->is_current()) continue;
+    slot_bytes = std::min(slot_bytes, report->slot_bytes());
+    ++current_count;
+    is_any_synchronized |= report->synced_number() == shard.config().number();
+  }
+  // Every majority of the replicas has one that has stored a given write.
+  return is_any_synchronized || 2 * current_count > replicas.size() ? slot_bytes : 0;
+}
+
 uint64_t sum_slot_bytes(const ReplicatedState& state, const Observations& observations) {
   uint64_t slot_bytes = 0;
   for (const proto::ShardRecord& shard : state.get_shards()) {
-    if (shard.snapshot_bytes() > 0) slot_bytes += observations.estimate_slot_bytes(shard);
+    if (shard.snapshot_bytes() > 0) slot_bytes += count_confirmed_slot_bytes(observations, shard);
   }
   return slot_bytes;
 }
@@ -97,17 +124,21 @@ std::optional<SnapshotRef> find_expendable_snapshot(const ReplicatedState& state
   return oldest;
 }
 
-std::optional<SnapshotRef> choose_expiring_snapshot(const ReplicatedState& state, const Observations& observations) {
-  if (is_snapshot_limit_reached(state, observations)) return find_expendable_snapshot(state);
+std::optional<SnapshotRef> choose_blocking_snapshot(const ReplicatedState& state, const Observations& observations) {
   for (const proto::ShardRecord& shard : state.get_shards()) {
     // No snapshot expires for the reservation of a rollback.
-    if (!is_allowance_blocked(observations, shard) ||
+    if (!is_allowance_blocked(observations, shard) || !is_shortage_confirmed(state, observations, shard) ||
         (observations.shards[shard.shard_index()].rollback_bytes > 0 && has_snapshot_space(observations, shard))) {
       continue;
     }
     if (const auto snapshot = find_expendable_snapshot(state, shard.shard_index())) return snapshot;
   }
   return std::nullopt;
+}
+
+std::optional<SnapshotRef> choose_expiring_snapshot(const ReplicatedState& state, const Observations& observations) {
+  return is_snapshot_limit_reached(state, observations) ? find_expendable_snapshot(state)
+                                                        : choose_blocking_snapshot(state, observations);
 }
 
 }  // namespace fedpool::pool

@@ -24,7 +24,10 @@ bool is_allowance_refused(const Observations& observations, const proto::ShardRe
 // Whether, in addition, no other server has taken the replica.
 bool is_allowance_blocked(const Observations& observations, const proto::ShardRecord& shard);
 
-// Returns the size of the slots of all shards.
+// Returns a size that the shard's slots are known to have. A replica that has missed a cleanup reports more, so
+// allowances follow the largest report, but nothing expires or is refused because of it.
+uint64_t count_confirmed_slot_bytes(const Observations& observations, const proto::ShardRecord& shard);
+// Returns its sum over all shards.
 uint64_t sum_slot_bytes(const ReplicatedState& state, const Observations& observations);
 bool is_snapshot_limit_reached(const ReplicatedState& state, const Observations& observations);
 
@@ -37,7 +40,9 @@ struct SnapshotRef {
 // expendable, not held, and the first of its volume: the removal of a later one frees only a part of its slot.
 std::optional<SnapshotRef> find_expendable_snapshot(const ReplicatedState& state,
                                                     std::optional<uint32_t> shard_index = std::nullopt);
-// Returns the snapshot that must expire now, because of the limit or a blocked allowance.
+// Returns the snapshot that must expire now, because a shard needs space that no server can grant.
+std::optional<SnapshotRef> choose_blocking_snapshot(const ReplicatedState& state, const Observations& observations);
+// The same, or because of the limit.
 std::optional<SnapshotRef> choose_expiring_snapshot(const ReplicatedState& state, const Observations& observations);
 
 }  // namespace fedpool::pool

@@ -171,6 +171,14 @@ void CheckedVolume::inherit_last_read(const CheckedVolume& source) {
   history_ = split_at_blocks({&contents, 1});
 }
 
+bool CheckedVolume::has_acknowledged_write(uint64_t block, TimePoint begin, TimePoint end) const {
+  return std::ranges::any_of(started_writes_, [&](const HistoryOperation& write) {
+    return write.kind == Kind::kWrite && write.start_time >= to_history_time(begin) &&
+           write.end_time < to_history_time(end) && write.first_sector < (block + 1) * kSectorsPerBlock &&
+           write.first_sector + write.values.size() > block * kSectorsPerBlock;
+  });
+}
+
 ConnectionRecord& CheckedVolume::add_connection(ConnectionRecord record) {
   record.index = connections_.size() + 1;
   return connections_.emplace_back(std::move(record));

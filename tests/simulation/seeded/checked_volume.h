@@ -50,6 +50,9 @@ class CheckedVolume {
   // Returns when the write of `value` started, or the start of the run for zeros.
   [[nodiscard]] TimePoint get_start_time(uint64_t value) const;
 
+  // Whether a write of `block` has started at or after `begin`, and was acknowledged before `end`.
+  [[nodiscard]] bool has_acknowledged_write(uint64_t block, TimePoint begin, TimePoint end) const;
+
   [[nodiscard]] PoolId get_pool_id() const { return pool_id_; }
   [[nodiscard]] const std::string& get_name() const { return layout_.name(); }
   [[nodiscard]] std::vector<uint64_t> list_first_blocks_of_shards() const;

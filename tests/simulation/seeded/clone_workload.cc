@@ -7,7 +7,6 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
-#include "replication/volume_layout.h"
 #include "runtime/timeout.h"
 #include "simulation/seeded/random_choices.h"
 #include "simulation/seeded/snapshot_workload.h"
@@ -77,7 +76,7 @@ void CloneWorkload::add_clone(std::list<Workload>& workloads, Workload& source) 
   CheckedVolume& clone = workloads.emplace_back(context_, pool_id, name).get_volume();
   clone.inherit_last_read(volume);
   clones_.push_back({&workloads.back(), &clone, &volume, snapshot_name, context_.pools.at(pool_id).name,
-                     /*may_be_flattened=*/is_foreign});
+                     /*may_be_flattened=*/is_foreign, context_.simulation.get_time()});
 }
 
 void CloneWorkload::attach_clones(SimulatedGateway& gateway) {
@@ -87,39 +86,65 @@ void CloneWorkload::attach_clones(SimulatedGateway& gateway) {
   }
 }
 
-std::vector<const CloneWorkload::Clone*> CloneWorkload::list_ancestors(const CheckedVolume& volume) const {
-  std::vector<const Clone*> ancestors;
+std::vector<const CloneWorkload::Clone*> CloneWorkload::list_inheriting_clones(const CheckedVolume& volume,
+                                                                               uint64_t block, TimePoint time) const {
+  std::vector<const Clone*> clones;
   for (const Clone& clone : std::views::reverse(clones_)) {
-    if (clone.volume == (ancestors.empty() ? &volume : ancestors.back()->source)) ancestors.push_back(&clone);
+    if (clone.volume != (clones.empty() ? &volume : clones.back()->source)) continue;
+    // A recovery of the clone's own shard may have given up the earlier writes.
+    const PoolId pool_id = clone.volume->get_pool_id();
+    TimePoint kept_time;
+    if (context_.recovery_times.contains(pool_id) &&
+        context_.permitted_losses.contains({pool_id, clone.volume->map_block(block).shard_index}))
+      kept_time = *context_.recovery_times.at(pool_id).rbegin();
+    if (block >= clone.source->get_block_count() || clone.volume->has_acknowledged_write(block, kept_time, time) ||
+        (kept_time <= clone.flattened_time && clone.flattened_time < time))
+      break;
+    clones.push_back(&clone);
+    time = clone.snapshot_time;
   }
-  return ancestors;
+  return clones;
 }
 
-bool CloneWorkload::may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block) const {
-  return std::ranges::any_of(list_ancestors(volume), [&](const Clone* clone) {
-    return block < clone->source->get_block_count() &&
-           !must_serve_snapshot_block(context_, gateway, *clone->source, clone->snapshot_name.snapshot_name, block);
+bool CloneWorkload::may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block,
+                                    TimePoint time) const {
+  return std::ranges::any_of(list_inheriting_clones(volume, block, time), [&](const Clone* clone) {
+    return !must_serve_snapshot_block(context_, gateway, *clone->source, clone->snapshot_name.snapshot_name, block);
   });
 }
 
-bool CloneWorkload::is_accepted_loss(const CheckedVolume& volume, const Status& status,
-                                     std::optional<uint64_t> block) const {
-  if (!context_.recovery_times.contains(pool_id_)) return false;
-  if (!absl::IsDataLoss(status) && !absl::IsFailedPrecondition(status)) return false;
-  const proto::PoolLayout& layout = context_.control_plane.get_layouts().at(pool_id_);
-  const auto& volumes = layout.volumes();
-  return std::ranges::any_of(list_ancestors(volume), [&](const Clone* clone) {
-    const auto source = std::ranges::find(volumes, clone->source->get_name(), &proto::VolumeLayout::name);
-    const auto record =
-        std::ranges::find(source->snapshots(), clone->snapshot_name.snapshot_name, &proto::VolumeSnapshot::name);
-    const auto is_given_up = [&](uint32_t index) {
-      return context_.permitted_losses.contains({pool_id_, index}) &&
-             (record == source->snapshots().end() || record->state() == proto::VolumeSnapshot::EXPIRED ||
-              record->snapshot_id() <= layout.shards(static_cast<int>(index)).loss_revision());
-    };
-    if (!block) return std::ranges::any_of(replication::list_volume_shards(*source), is_given_up);
-    return *block < clone->source->get_block_count() && is_given_up(clone->source->map_block(*block).shard_index);
+bool CloneWorkload::is_block_given_up(const CheckedVolume& volume, uint64_t block, TimePoint time) const {
+  return std::ranges::any_of(list_inheriting_clones(volume, block, time), [&](const Clone* clone) {
+    return is_snapshot_block_given_up(context_, *clone->source, clone->snapshot_name.snapshot_name, block);
   });
+}
+
+bool CloneWorkload::has_given_up_block(const CheckedVolume& volume, BlockRange blocks, TimePoint time) const {
+  return std::ranges::any_of(std::views::iota(blocks.begin, blocks.end),
+                             [&](uint64_t block) { return is_block_given_up(volume, block, time); });
+}
+
+Status CloneWorkload::read_remaining_blocks(SimulatedGateway& gateway, CheckedVolume& volume, BlockRange blocks) {
+  const auto read_blocks = [&](BlockRange range) {
+    return context_.cluster.run_task(
+        volume.run_request(gateway, TenantRequest::cover_blocks(TenantRequest::Type::kRead, range)));
+  };
+  const TimePoint start_time = context_.simulation.get_time();
+  const Status status = read_blocks(blocks);
+  if (!absl::IsDataLoss(status) || !has_given_up_block(volume, blocks, start_time)) return status;
+  FEDPOOL_COVER("exception.source_given_up");
+  for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+    if (!is_block_given_up(volume, block, start_time)) FEDPOOL_RETURN_IF_ERROR(read_blocks({block, block + 1}));
+  }
+  const auto is_reported = [&] {
+    const proto::PoolStatus report = context_.cluster.get_pool_status(volume.get_pool_id());
+    return report.manager().empty() || std::ranges::any_of(report.warnings(), [&](const std::string& warning) {
+             return warning.find("fail to read") != std::string::npos &&
+                    warning.find(volume.get_name()) != std::string::npos;
+           });
+  };
+  // A clone in another pool is reported once its flattening has met the blocks.
+  return context_.cluster.wait_until(is_reported, kFlattenTimeout, 1s) ? absl::OkStatus() : status;
 }
 
 bool CloneWorkload::may_have_deleted(const std::string& snapshot_name) const {
@@ -151,6 +176,7 @@ Task<Status> CloneWorkload::flatten_clone(admin::AdminClient& admin, Clone& clon
     clone.workload->start_burst(gateway, draw_between(random_, 0, 80), 0.6);
   const Status status = co_await admin.flatten_volume(clone.pool_name, clone.volume->get_name(), /*waits=*/true);
   log_info("flatten {}: {}", clone.volume->get_name(), status.ToString());
+  if (status.ok()) clone.flattened_time = std::min(clone.flattened_time, context_.simulation.get_time());
   co_return status;
 }
 
@@ -169,10 +195,12 @@ bool CloneWorkload::remove_sources() {
   SimulatedCluster& cluster = context_.cluster;
   admin::AdminClient& admin = cluster.get_admin();
   for (Clone& clone : std::views::reverse(clones_)) {
+    const TimePoint start_time = context_.simulation.get_time();
     const Status status =
         cluster.run_task(run_with_timeout(context_.simulation, kFlattenTimeout, flatten_clone(admin, clone)))
             .value_or(absl::DeadlineExceededError("it has not ended"));
-    FEDPOOL_CHECK(status.ok() || is_accepted_loss(*clone.volume, status),
+    FEDPOOL_CHECK(status.ok() || (absl::IsDataLoss(status) &&
+                                  has_given_up_block(*clone.volume, {0, clone.volume->get_block_count()}, start_time)),
                   "liveness: failed flattening in a healthy pool: {}", status.ToString());
     is_complete &= status.ok();
     if (!status.ok()) continue;

@@ -16,12 +16,15 @@ class CloneWorkload {
 
   // The gateway may then run the flattening.
   void attach_clones(SimulatedGateway& gateway);
-  // Whether a read of `block` may need a shard of a source that `gateway` need not be able to read.
-  [[nodiscard]] bool may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block) const;
-  // Whether `status` is due to a confirmed recovery that has given up a shard of a source of `volume`, after the
-  // destruction of disks that may have been its write quorum. With `block`, that shard must hold the block.
-  [[nodiscard]] bool is_accepted_loss(const CheckedVolume& volume, const Status& status,
-                                      std::optional<uint64_t> block = std::nullopt) const;
+  // These two concern `block` as `volume` had it at `time`, and are false if that was not inherited.
+  // Whether a read may need a shard of a source that `gateway` need not be able to read.
+  [[nodiscard]] bool may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block,
+                                     TimePoint time) const;
+  // Whether a confirmed recovery has given up the shard of a source that holds the block, after the destruction of
+  // disks that may have been its write quorum.
+  [[nodiscard]] bool is_block_given_up(const CheckedVolume& volume, uint64_t block, TimePoint time) const;
+  // Reads `blocks`. If that fails because some are given up, reads each of the others, and requires the pool's warning.
+  Status read_remaining_blocks(SimulatedGateway& gateway, CheckedVolume& volume, BlockRange blocks);
   [[nodiscard]] bool may_have_deleted(const std::string& snapshot_name) const;
   // Requires a healthy pool, and that the clones have no snapshots but the sources. Flattens the clones, and deletes
   // their sources. Returns false if a recovery has prevented that.
@@ -35,11 +38,15 @@ class CloneWorkload {
     ExportName snapshot_name;
     std::string pool_name;
     bool may_be_flattened = false;
+    TimePoint snapshot_time;
+    TimePoint flattened_time = TimePoint::max();
   };
 
   void add_clone(std::list<Workload>& workloads, Workload& source);
-  // Returns the source of `volume`, the source of that, and so on.
-  [[nodiscard]] std::vector<const Clone*> list_ancestors(const CheckedVolume& volume) const;
+  // Returns `volume` if it may have inherited `block` at `time`, then its source if that may have, and so on.
+  [[nodiscard]] std::vector<const Clone*> list_inheriting_clones(const CheckedVolume& volume, uint64_t block,
+                                                                 TimePoint time) const;
+  [[nodiscard]] bool has_given_up_block(const CheckedVolume& volume, BlockRange blocks, TimePoint time) const;
   Task<> run_operator();
   Task<Status> flatten_clone(admin::AdminClient& admin, Clone& clone);
   Task<Status> delete_source(admin::AdminClient& admin, Clone& clone);

@@ -221,8 +221,8 @@ class SeedRun {
     const auto run_request = [&](TenantRequest::Type type, BlockRange blocks) {
       cluster_.advance_time(1us);
       const TenantRequest request = TenantRequest::cover_blocks(type, blocks);
-      const Status status = cluster_.run_task(volume.run_request(gateway, request));
-      if (type == kRead && clones_ && clones_->is_accepted_loss(volume, status)) return;
+      const Status status = type == kRead && clones_ ? clones_->read_remaining_blocks(gateway, volume, blocks)
+                                                     : cluster_.run_task(volume.run_request(gateway, request));
       FEDPOOL_CHECK(status.ok(), "liveness: failed request in a healthy pool: {} on {}", status.ToString(),
                     gateway.get_process().get_name());
     };

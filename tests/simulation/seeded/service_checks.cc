@@ -16,17 +16,13 @@ namespace {
 
 using Type = TenantRequest::Type;
 
-bool is_source_lost(const RunContext& context, const CheckedVolume& volume, const Status& status,
-                    std::optional<uint64_t> block = std::nullopt) {
-  return context.clones != nullptr && context.clones->is_accepted_loss(volume, status, block);
-}
-
 void check_required_read(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
   const PoolId pool_id = volume.get_pool_id();
   const uint32_t shard_index = volume.map_block(block).shard_index;
   if (!must_serve_reads(context, gateway, pool_id, shard_index)) return;
+  const TimePoint start_time = context.simulation.get_time();
   const auto may_lack_source = [&] {
-    return context.clones != nullptr && context.clones->may_lack_source(gateway, volume, block);
+    return context.clones != nullptr && context.clones->may_lack_source(gateway, volume, block, start_time);
   };
   if (may_lack_source()) return;
   FEDPOOL_COVER("lasting.majority_read");
@@ -34,7 +30,10 @@ void check_required_read(RunContext& context, SimulatedGateway& gateway, Checked
   const Status status = context.cluster.run_task(
       volume.run_request(gateway, TenantRequest::cover_blocks(Type::kRead, {block, block + 1})));
   if (status.ok() && context.snapshots != nullptr) context.snapshots->check_required_read(gateway, volume, block);
-  if (status.ok() || is_source_lost(context, volume, status, block) || may_lack_source()) return;
+  if (status.ok() || may_lack_source()) return;
+  if (absl::IsDataLoss(status) && context.clones != nullptr &&
+      context.clones->is_block_given_up(volume, block, start_time))
+    return;
   const auto& volumes = context.control_plane.get_layouts().at(pool_id).volumes();
   const VolumeId volume_id{std::ranges::find(volumes, volume.get_name(), &proto::VolumeLayout::name)->volume_id()};
   std::vector<const SimulatedServer*> damaged_servers = list_servers_with_lost_block(
@@ -62,9 +61,9 @@ Status write_shards(RunContext& context, SimulatedGateway& gateway, CheckedVolum
 }
 
 Status scan_volume(RunContext& context, SimulatedGateway& gateway, CheckedVolume& volume) {
-  const TenantRequest scan = TenantRequest::cover_blocks(Type::kRead, {0, volume.get_block_count()});
-  const Status status = context.cluster.run_task(volume.run_request(gateway, scan));
-  return is_source_lost(context, volume, status) ? absl::OkStatus() : status;
+  const BlockRange blocks{0, volume.get_block_count()};
+  if (context.clones != nullptr) return context.clones->read_remaining_blocks(gateway, volume, blocks);
+  return context.cluster.run_task(volume.run_request(gateway, TenantRequest::cover_blocks(Type::kRead, blocks)));
 }
 
 // Whether the operator reaches a voter, a member or a replica of the directory. No other server knows of the pool.

@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "pool/snapshots/snapshots.pb.h"
@@ -50,25 +52,30 @@ std::vector<SnapshotWorkload::Target*> SnapshotWorkload::list_remaining_targets(
   return targets;
 }
 
-// Whether `status` is due to a confirmed recovery that has expired or lost the record, after the destruction of disks
-// that may have been a write quorum of one of the volume's shards.
-bool SnapshotWorkload::is_accepted_loss(const Target& target, const Status& status) const {
-  if (context_.clones != nullptr && context_.clones->is_accepted_loss(target.workload->get_volume(), status))
-    return true;
-  if (!absl::IsNotFound(status) || !context_.recovery_times.contains(pool_id_)) return false;
-  const proto::PoolLayout& layout = context_.control_plane.get_layouts().at(pool_id_);
-  const auto& volumes = layout.volumes();
-  const auto volume = std::ranges::find(volumes, target.workload->get_volume().get_name(), &proto::VolumeLayout::name);
-  if (volume == volumes.end()) return false;
-  const auto record = std::ranges::find(volume->snapshots(), target.name, &proto::VolumeSnapshot::name);
-  const auto may_have_lost_writes = [&](uint32_t index) {
-    // The source of a clone does not expire, and only the shards that the recovery has given up refuse it.
-    return context_.permitted_losses.contains({pool_id_, index}) &&
-           (record == volume->snapshots().end() || record->state() == proto::VolumeSnapshot::EXPIRED ||
-            (context_.clones != nullptr &&
-             record->snapshot_id() <= layout.shards(static_cast<int>(index)).loss_revision()));
-  };
-  return std::ranges::any_of(replication::list_volume_shards(*volume), may_have_lost_writes);
+bool is_snapshot_block_given_up(const RunContext& context, const CheckedVolume& volume,
+                                const std::string& snapshot_name, uint64_t block) {
+  const PoolId pool_id = volume.get_pool_id();
+  if (!context.recovery_times.contains(pool_id)) return false;
+  const proto::PoolLayout& layout = context.control_plane.get_layouts().at(pool_id);
+  const auto stored = std::ranges::find(layout.volumes(), volume.get_name(), &proto::VolumeLayout::name);
+  if (stored == layout.volumes().end()) return false;
+  const auto may_have_lost_writes = [&](uint32_t index) { return context.permitted_losses.contains({pool_id, index}); };
+  const auto record = std::ranges::find(stored->snapshots(), snapshot_name, &proto::VolumeSnapshot::name);
+  if (record == stored->snapshots().end() || record->state() == proto::VolumeSnapshot::EXPIRED)
+    return std::ranges::any_of(replication::list_volume_shards(*stored), may_have_lost_writes);
+  const uint32_t index = volume.map_block(block).shard_index;
+  return may_have_lost_writes(index) &&
+         (record->is_damaged() || record->snapshot_id() <= layout.shards(static_cast<int>(index)).loss_revision());
+}
+
+// Whether a recovery that has given up one of `blocks` explains `status`.
+bool SnapshotWorkload::is_accepted_loss(const Target& target, const Status& status, BlockRange blocks) const {
+  const CheckedVolume& volume = target.workload->get_volume();
+  return std::ranges::any_of(std::views::iota(blocks.begin, blocks.end), [&](uint64_t block) {
+    if (absl::IsNotFound(status)) return is_snapshot_block_given_up(context_, volume, target.name, block);
+    return absl::IsDataLoss(status) && context_.clones != nullptr &&
+           context_.clones->is_block_given_up(volume, block, target.start_time);
+  });
 }
 
 Task<> SnapshotWorkload::run_operator() {
@@ -157,7 +164,7 @@ Task<> SnapshotWorkload::run_reader(SimulatedGateway& gateway) {
                                                 &SnapshotWorkload::read_blocks, &SnapshotWorkload::read_blocks,
                                                 &SnapshotWorkload::query_allocation, &SnapshotWorkload::query_changes});
       const Status status = co_await (this->*request)(**snapshot, target, blocks);
-      FEDPOOL_CHECK(!absl::IsNotFound(status) || target.may_be_deleted || is_accepted_loss(target, status),
+      FEDPOOL_CHECK(!absl::IsNotFound(status) || target.may_be_deleted || is_accepted_loss(target, status, blocks),
                     "lost snapshot: {} on {}: {}", target.name, gateway.get_process().get_name(), get_message(status));
       co_await sleep_for(gateway.get_process(), draw_log_uniform(random_, 1us, 5ms));
     }
@@ -209,6 +216,12 @@ Task<Status> SnapshotWorkload::query_changes(client::Snapshot& snapshot, const T
     return other.workload == target.workload && other.name == base.name && other.may_be_deleted;
   };
   if (!extents.ok() && context_.clones != nullptr && context_.clones->may_have_deleted(base.name))
+    co_return absl::OkStatus();
+  const auto is_base_given_up = [&](uint64_t block) {
+    return is_snapshot_block_given_up(context_, target.workload->get_volume(), base.name, block);
+  };
+  if (absl::IsNotFound(extents.status()) &&
+      std::ranges::any_of(std::views::iota(blocks.begin, blocks.end), is_base_given_up))
     co_return absl::OkStatus();
   if (!extents.ok()) co_return std::ranges::any_of(targets_, is_deleted_base) ? absl::OkStatus() : extents.status();
   FEDPOOL_COVER("snapshot.changes_listed");
@@ -311,7 +324,8 @@ void SnapshotWorkload::check_required_read(SimulatedGateway& gateway, CheckedVol
   const Target& target = *draw_element(random_, targets);
   const Status status = context_.cluster.run_task(open_and_read(gateway, target, {block, block + 1}));
   FEDPOOL_COVER("snapshot.majority_read");
-  if (status.ok() || target.may_be_deleted || is_accepted_loss(target, status) ||
+  if (status.ok() || target.may_be_deleted || is_accepted_loss(target, status, {block, block + 1}) ||
+      (context_.clones != nullptr && context_.clones->may_lack_source(gateway, volume, block, target.start_time)) ||
       !must_serve_snapshot_block(context_, gateway, volume, target.name, block))
     return;
   log_cluster_state(context_);
@@ -323,10 +337,18 @@ void SnapshotWorkload::read_remaining_snapshots() {
   SimulatedGateway& gateway = context_.choose_gateway();
   for (const Target* target : list_remaining_targets()) {
     const BlockRange blocks{0, target->workload->get_volume().get_block_count()};
-    const Status status = context_.cluster.run_task(open_and_read(gateway, *target, blocks));
-    if ((absl::IsNotFound(status) && target->confirmation_time == TimePoint::max()) ||
-        is_accepted_loss(*target, status))
-      continue;
+    Status status = context_.cluster.run_task(open_and_read(gateway, *target, blocks));
+    if (absl::IsNotFound(status) && target->confirmation_time == TimePoint::max()) continue;
+    if (is_accepted_loss(*target, status, blocks)) {
+      FEDPOOL_COVER("exception.snapshot_given_up");
+      FEDPOOL_CHECK(!absl::IsNotFound(status) || !context_.cluster.run_task(open_snapshot(gateway, *target)).ok(),
+                    "wrong report: {} is ready, but a recovery has given up blocks of it", target->name);
+      status = absl::OkStatus();
+      for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+        const Status result = context_.cluster.run_task(open_and_read(gateway, *target, {block, block + 1}));
+        if (!is_accepted_loss(*target, result, {block, block + 1})) status.Update(result);
+      }
+    }
     FEDPOOL_CHECK(status.ok(), "lost snapshot: {}@{} in a healthy pool: {}", target->workload->get_volume().get_name(),
                   target->name, status.ToString());
   }

@@ -69,7 +69,7 @@ class SnapshotWorkload {
   void check_unchanged_blocks() const;
   void read_remaining_snapshots();
   void wait_for_cleanup();
-  [[nodiscard]] bool is_accepted_loss(const Target& target, const Status& status) const;
+  [[nodiscard]] bool is_accepted_loss(const Target& target, const Status& status, BlockRange blocks) const;
   [[nodiscard]] std::vector<Target*> list_remaining_targets();
   [[nodiscard]] consensus::LeaderClient make_manager_client() const;
 
@@ -85,6 +85,10 @@ class SnapshotWorkload {
   TaskScope operator_;
 };
 
+// Whether a confirmed recovery has taken `block` from the snapshot, after the destruction of disks that may have been a
+// write quorum: of the block's shard if the snapshot is still READY, and otherwise of any shard of the volume.
+bool is_snapshot_block_given_up(const RunContext& context, const CheckedVolume& volume,
+                                const std::string& snapshot_name, uint64_t block);
 bool must_serve_snapshot_block(RunContext& context, SimulatedGateway& gateway, const CheckedVolume& volume,
                                const std::string& snapshot_name, uint64_t block);
 

@@ -129,6 +129,20 @@ TEST_F(Clones, HaveZerosBeyondTheirSource) {
               has_error(StatusCode::kInvalidArgument, "at least the 4 MiB"));
 }
 
+TEST_F(Clones, TakeAPartialWriteAcrossTheEndOfADeletedSource) {
+  constexpr uint64_t kSourceBytes = 3 * kBlockBytes;
+  ASSERT_OK(cluster.run_task(admin.create_volume("db", "small", kSourceBytes)));
+  write_bytes("small", 0, kSourceBytes, 2);
+  ASSERT_OK(create_snapshot("small"));
+  ASSERT_OK(cluster.run_task(admin.clone_volume(get_snapshot_name("small"), "db", "a", kImageBytes)));
+  contents["a"] = contents["small"];
+  ASSERT_OK(flatten_clone("a"));
+  ASSERT_OK(cluster.run_task(admin.delete_volume("db", "small", /*is_forced=*/true)));
+  cluster.advance_time(1min);
+  write_bytes("a", kSourceBytes - 512, kBlockBytes, 3);
+  expect_contents("a");
+}
+
 TEST_F(Clones, HaveSnapshotsWithChangedBlocks) {
   ASSERT_OK(create_clone("a"));
   ASSERT_OK(create_snapshot("a", "old"));
@@ -304,6 +318,53 @@ TEST_F(ClonesInAnotherPool, ReleaseTheirSourceHoweverTheyEnd) {
   EXPECT_OK(delete_snapshot("image"));
 }
 
+TEST_F(ClonesInAnotherPool, HoldTheirSourceIfTheCommandIsInterrupted) {
+  TaskScope command;
+  command.spawn([&]() -> Task<> { std::ignore = co_await admin.clone_volume(get_snapshot_name("image"), "vms", "a"); });
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_pool_layout(clone_pool_id).volumes().empty(); }, 5s, 0s));
+  command.cancel_all();
+  cluster.find_manager(clone_pool_id)->pause();
+  EXPECT_EQ(cluster.get_pool_layout(pool_id).volumes(0).snapshots(0).foreign_clones_size(), 1);
+}
+
+TEST_F(ClonesInAnotherPool, ReleaseTheirSourceIfTheyAreNeverCreated) {
+  TaskScope command;
+  command.spawn([&]() -> Task<> { std::ignore = co_await admin.clone_volume(get_snapshot_name("image"), "vms", "a"); });
+  const auto is_held = [&] {
+    return !cluster.get_pool_layout(pool_id).volumes(0).snapshots(0).foreign_clones().empty();
+  };
+  ASSERT_TRUE(cluster.wait_until(is_held, 5s, 0s));
+  command.cancel_all();
+  restart_server(*cluster.find_manager(clone_pool_id));
+  cluster.advance_time(1min);
+  ASSERT_THAT(cluster.get_pool_layout(clone_pool_id).volumes(), testing::IsEmpty());
+  EXPECT_OK(delete_snapshot("image"));
+}
+
+TEST_F(ClonesInAnotherPool, AreEachHeldIfTheyAreCreatedAmongOtherVolumes) {
+  ASSERT_OK(cluster.run_task(admin.create_volume("db", "small", kBlockBytes)));
+  ASSERT_OK(create_snapshot("small"));
+  TaskScope commands;
+  for (int index = 0; index < 20; ++index) {
+    commands.spawn([this, name = std::to_string(index)]() -> Task<> {
+      EXPECT_OK(co_await admin.clone_volume(get_snapshot_name("small"), "vms", "clone-" + name));
+    });
+    commands.spawn([this, name = std::to_string(index)]() -> Task<> {
+      EXPECT_OK(co_await admin.create_volume("vms", "plain-" + name, kBlockBytes));
+    });
+  }
+  const auto is_finished = [&] {
+    const auto holds = cluster.get_pool_layout(pool_id).volumes(1).snapshots(0).foreign_clones();
+    const proto::PoolLayout layout = cluster.get_pool_layout(clone_pool_id);
+    for (const proto::VolumeLayout& volume : layout.volumes()) {
+      if (volume.source().state() == proto::VolumeSource::FLATTENING)
+        EXPECT_EQ(std::ranges::count(holds, volume.volume_id(), &proto::ForeignClone::volume_id), 1);
+    }
+    return commands.is_empty();
+  };
+  EXPECT_TRUE(cluster.wait_until(is_finished, 1min, 1ms));
+}
+
 TEST_F(ClonesInAnotherPool, AreRemovedIfTheSourceRefusesThem) {
   ASSERT_OK(cluster.run_task(admin.delete_volume("db", "image", /*is_forced=*/true, nullptr, 1h)));
   EXPECT_THAT(create_foreign_clone("a"), has_error(StatusCode::kFailedPrecondition, "retained"));
@@ -313,7 +374,7 @@ TEST_F(ClonesInAnotherPool, AreRemovedIfTheSourceRefusesThem) {
 TEST_F(ClonesInAnotherPool, EndAChainUntilTheyAreFlattened) {
   create_dependent_clone("a");
   EXPECT_THAT(cluster.run_task(admin.clone_volume({"vms", "a", "", "early"}, "vms", "b")),
-              has_error(StatusCode::kFailedPrecondition, "needs a source in pool db"));
+              has_error(StatusCode::kFailedPrecondition, "needs a source in another pool"));
 }
 
 class ClonesWithOneCopy : public Clones {

@@ -156,13 +156,27 @@ TEST_F(OverwrittenAbsentBlock, IsSalvagedWithoutAGateway) {
   EXPECT_TRUE(std::ranges::equal(*data, make_block(2)));
 }
 
-TEST_F(OverwrittenAbsentBlock, StopsWritesUntilItsServerIsRemoved) {
+TEST_F(OverwrittenAbsentBlock, IsSalvagedFromAServerThatWasRemovedByMistake) {
+  SimulatedServer& absent_server = overwrite_block();
+  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({absent_server.get_name()})));
+  cluster.advance_time(5min);
+  restart_server(absent_server);
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 2min));
+  const auto snapshot = cluster.run_task(cluster.add_gateway().get_catalog().open_snapshot({"db", "disk"}, "old"));
+  ASSERT_OK(snapshot);
+  const Result<Buffer> data = cluster.run_task((*snapshot)->read(kBlockIndex * kBlockBytes, kBlockBytes));
+  ASSERT_OK(data);
+  EXPECT_TRUE(std::ranges::equal(*data, make_block(2)));
+}
+
+TEST_F(OverwrittenAbsentBlock, StopsWritesUntilARecoveryGivesItsServerUp) {
   const std::string name = overwrite_block().get_name();
   Status status;
   for (int count = 0; count < 2000 && status.ok(); ++count)
     status = cluster.write_block(pool_id, kBlockIndex, make_block(4));
   EXPECT_THAT(status, has_error(absl::StatusCode::kDeadlineExceeded, "restart " + name));
-  ASSERT_OK(cluster.run_task(cluster.get_admin().remove_servers({name})));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "restart " + name + " or, if", 30s));
+  ASSERT_OK(remove_and_recover(cluster, {name}));
   for (int count = 0; count < 2000; ++count) ASSERT_OK(cluster.write_block(pool_id, kBlockIndex, make_block(4)));
 }
 

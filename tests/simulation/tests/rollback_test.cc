@@ -182,26 +182,50 @@ TEST_F(Rollbacks, ChangeNothingIfTheyAreRefused) {
   expect_live_contents();
 }
 
-TEST_F(Rollbacks, AreRefusedIfNoServerGrantsTheSpace) {
-  ASSERT_OK(set_snapshot_limit(kGiB));
-  write_bytes(0, kVolumeBytes, 2);
-  Status status;
-  // Each round adds the volume's size to the snapshots.
-  for (int round = 0; round < 12 && status.ok(); ++round) {
-    ASSERT_OK(create_snapshot(std::to_string(round)));
-    if (round > 0) status = roll_back(round == 1 ? "first" : std::to_string(round - 1));
-    if (round == 1) write_bytes(0, kVolumeBytes, 3);
-  }
-  EXPECT_THAT(status, has_error(StatusCode::kResourceExhausted, "cannot grant"));
-  EXPECT_EQ(get_state(), VolumeRollback::FINISHED);
-  expect_live_contents();
-}
-
 TEST_F(Rollbacks, ContinueUnderTheNextManager) {
   start_rollback();
   cluster.find_manager(pool_id)->crash(CrashKind::kPowerLoss);
   wait_for_result();
   expect_live_contents();
+}
+
+// A new manager waits for the attachments to become known.
+TEST_F(Rollbacks, DoNotStartAfterTheirCommandIsInterrupted) {
+  write_bytes(0, kMiB, 2);
+  restart_server(*cluster.find_manager(pool_id));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 1min));
+  commands.spawn([this]() -> Task<> { result = (co_await admin.roll_back_volume(get_name("first"))).status(); });
+  cluster.advance_time(2s);
+  ASSERT_EQ(get_state(), VolumeRollback::NONE);
+  commands.cancel_all();
+  cluster.advance_time(2min);
+  EXPECT_EQ(get_state(), VolumeRollback::NONE);
+  expect_live_contents();
+}
+
+TEST_F(Rollbacks, CanBeRepeatedAtOnceAfterAnInterruption) {
+  write_bytes(0, kMiB, 2);
+  restart_server(*cluster.find_manager(pool_id));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 1min));
+  commands.spawn([this]() -> Task<> { result = (co_await admin.roll_back_volume(get_name("first"))).status(); });
+  cluster.advance_time(2s);
+  commands.cancel_all();
+  ASSERT_OK(roll_back("first"));
+  expect_live_contents();
+}
+
+TEST_F(Rollbacks, DiscardNoSnapshotThatIsNewerThanTheirCommand) {
+  write_bytes(0, kMiB, 2);
+  restart_server(*cluster.find_manager(pool_id));
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.find_manager(pool_id) != nullptr; }, 1min));
+  commands.spawn([this]() -> Task<> {
+    result = (co_await admin.roll_back_volume(get_name("first"), {.discards_newer = true})).status();
+  });
+  cluster.advance_time(1s);
+  ASSERT_OK(create_snapshot("safety"));
+  ASSERT_TRUE(cluster.wait_until([&] { return result.has_value(); }, 2min));
+  EXPECT_THAT(*result, has_error(StatusCode::kFailedPrecondition, "was created after the command began"));
+  expect_snapshot("safety");
 }
 
 TEST_F(Rollbacks, CanBeAbortedIfASnapshotBlockIsLost) {
@@ -251,6 +275,28 @@ TEST_F(Rollbacks, FailTheClientsOfAGatewayThatWasSilent) {
       cluster.run_task(admin.release_volume("db", "disk", gateway.get_process().get_name(), /*is_cancelled=*/true)));
   ASSERT_OK(cluster.run_task(gateway.open_volume("db", "disk")));
   expect_contents(volume, live);
+}
+
+TEST(RollbackWithoutOneOfThreeRacks, RefusesAnAbortThatCouldNotEnd) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  admin::AdminClient& admin = cluster.get_admin();
+  const PoolId pool_id = cluster.create_pool(kLaxPool);
+  const ExportName name{"db", "disk", "", "first"};
+  ASSERT_OK(cluster.run_task(admin.create_snapshots({name}, /*is_expendable=*/false)));
+  for (uint64_t block = 0; block < 200; block += 2) ASSERT_OK(cluster.write_block(pool_id, block, make_block(1)));
+  proto::VolumeSettings settings;
+  settings.set_max_iops(1);
+  ASSERT_OK(cluster.run_task(admin.set_volume("db", "disk", settings)));
+  const auto get_state = [&] { return cluster.get_pool_layout(pool_id).volumes(0).rollback().state(); };
+  TaskScope command;
+  command.spawn([&]() -> Task<> { std::ignore = co_await admin.roll_back_volume(name); });
+  ASSERT_TRUE(cluster.wait_until([&] { return get_state() == VolumeRollback::COPYING; }, 1min, 0s));
+  SimulatedServer& server = cluster.get_plain_member(pool_id);
+  server.crash();
+  EXPECT_THAT(cluster.run_task(admin.roll_back_volume(name, {.aborts = true, .waits = false})),
+              has_error(StatusCode::kFailedPrecondition, "nothing was aborted"));
+  server.start();
+  EXPECT_TRUE(cluster.wait_until([&] { return get_state() == VolumeRollback::FINISHED; }, 5min));
 }
 
 // The parameter enables the planted bug.

@@ -176,6 +176,134 @@ TEST_F(SnapshotSpace, IsNotFreedByAHeldSnapshot) {
   EXPECT_TRUE(is_snapshot_intact(2));
 }
 
+TEST_F(SnapshotSpace, IsFreedByTheTargetOfAnEarlierRollback) {
+  ASSERT_OK(run_round(/*is_expendable=*/true));
+  proto::VolumeSettings settings;
+  settings.set_max_iops(50);
+  ASSERT_OK(cluster.run_task(admin.set_volume("db", "disk", settings)));
+  ASSERT_OK(cluster.run_task(admin.roll_back_volume(get_name(0))));
+  admin::TargetChange change;
+  change.set_snapshot_limit_bytes(kMiB);
+  ASSERT_OK(cluster.run_task(admin.set_pool_target("db", change)));
+  cluster.advance_time(10s);
+  EXPECT_EQ(cluster.run_task(admin.get_snapshot(get_name(0)))->record.state(), proto::VolumeSnapshot::EXPIRED);
+}
+
+// On sold-out servers, half of the allowance is used before snapshot 1 is taken.
+class SoldOutSnapshotSpace : public SnapshotSpace {
+ protected:
+  SoldOutSnapshotSpace() {
+    EXPECT_OK(cluster.run_task(admin.create_snapshots({get_name(0)}, /*is_expendable=*/false)));
+    for (uint64_t capacity_bytes = 128 * kMiB, count = 0; capacity_bytes >= 256 * kKiB;) {
+      const PoolOptions filler{.capacity_bytes = capacity_bytes, .iops = 1, .p99 = 10s};
+      if (!cluster.run_task(admin.create_pool(fmt::format("filler-{}", ++count), filler.to_target())).ok())
+        capacity_bytes /= 2;
+    }
+    const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kVolumeBytes / 2, 1));
+    EXPECT_OK(cluster.run_task(volume.write(0, data, connection)));
+    EXPECT_OK(cluster.run_task(admin.create_snapshots({get_name(1)}, /*is_expendable=*/false)));
+  }
+
+  void trim_volume() {
+    ASSERT_OK(cluster.run_task(volume.write_zeroes(0, kVolumeBytes, connection)));
+    cluster.advance_time(5s);
+    ASSERT_GT(get_max_excess_bytes(), 0);
+  }
+
+  Status start_rollback(int number) {
+    return cluster.run_task(admin.roll_back_volume(get_name(number), {.waits = false})).status();
+  }
+
+  proto::VolumeRollback::State get_state() { return cluster.get_pool_layout(pool_id).volumes(0).rollback().state(); }
+  int64_t count_ones() { return std::ranges::count(cluster.run_task(volume.read(0, kVolumeBytes)).value(), 1); }
+
+  TenantConnection connection;
+  client::Volume& volume = *cluster.run_task(gateway.open_volume("db", "disk")).value();
+};
+
+TEST_F(SoldOutSnapshotSpace, IsNotNeededForARollbackToTheNewestSnapshot) {
+  trim_volume();
+  ASSERT_OK(start_rollback(1));
+  ASSERT_TRUE(cluster.wait_until([&] { return get_state() == proto::VolumeRollback::FINISHED; }, 2min));
+  EXPECT_EQ(count_ones(), kVolumeBytes / 2);
+}
+
+TEST_F(SoldOutSnapshotSpace, RefusesARollbackIfATrimHasTakenTheSpaceOfTheVolume) {
+  ASSERT_OK(fill_volume("other", 1));
+  trim_volume();
+  EXPECT_THAT(start_rollback(1), has_error(StatusCode::kResourceExhausted, "were trimmed"));
+  EXPECT_EQ(get_state(), proto::VolumeRollback::NONE);
+}
+
+TEST_F(SoldOutSnapshotSpace, RefusesARollbackThatANewerSnapshotNeedsSpaceFor) {
+  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kVolumeBytes / 4, 1));
+  ASSERT_OK(cluster.run_task(volume.write(kVolumeBytes / 2, data, connection)));
+  ASSERT_OK(cluster.run_task(admin.create_snapshots({get_name(2)}, /*is_expendable=*/false)));
+  cluster.advance_time(1s);
+  EXPECT_THAT(start_rollback(0), has_error(StatusCode::kResourceExhausted, "cannot grant"));
+  EXPECT_EQ(get_state(), proto::VolumeRollback::NONE);
+  EXPECT_EQ(count_ones(), kVolumeBytes / 4 * 3);
+}
+
+TEST(SnapshotSpaceBesideARaiseThatDoesNotFit, ExpiresNoSnapshot) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1, .hardware = {.device_bytes = 2 * kGiB}});
+  constexpr uint64_t kLargeBytes = 128 * kMiB;
+  PoolOptions options{.capacity_bytes = 2 * kLargeBytes, .iops = 20, .p99 = 10s, .volume_bytes = kLargeBytes};
+  const PoolId pool_id = cluster.create_pool(options);
+  const auto fill_volume = [&](uint8_t byte, Duration interval) {
+    for (uint64_t offset = 0; offset < kLargeBytes; offset += kMiB, cluster.advance_time(interval)) {
+      ASSERT_OK(cluster.run_task(
+          cluster.get_gateways().front().write("db", "disk", offset, Buffer::copy_from(std::vector(kMiB, byte)))));
+    }
+  };
+  fill_volume(1, 0s);
+  const ExportName name{"db", "disk", "", "kept"};
+  ASSERT_OK(cluster.run_task(cluster.get_admin().create_snapshots({name}, /*is_expendable=*/true)));
+  // Other pools buy the remaining IOPS.
+  for (uint64_t iops = 1 << 20, count = 0; iops > 2;) {
+    const PoolOptions filler{.capacity_bytes = kMiB, .iops = iops, .p99 = 10s};
+    const std::string filler_name = fmt::format("filler-{}", ++count);
+    if (!cluster.run_task(cluster.get_admin().create_pool(filler_name, filler.to_target())).ok()) iops /= 2;
+  }
+  options.iops = 80;
+  ASSERT_OK(set_target(cluster, options));
+  cluster.advance_time(15s);
+  ASSERT_EQ(cluster.get_pool_status(pool_id).state(), proto::POOL_STATE_DEGRADED);
+  fill_volume(2, 200ms);
+  EXPECT_EQ(cluster.run_task(cluster.get_admin().get_snapshot(name))->record.state(), proto::VolumeSnapshot::READY);
+}
+
+TEST(SnapshotSpaceOfAReturningReplica, ExpiresNoSnapshot) {
+  LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1, .hardware = kSlowHardware});
+  admin::AdminClient& admin = cluster.get_admin();
+  const PoolId pool_id =
+      cluster.create_pool({.capacity_bytes = kPoolBytes, .iops = 10, .p99 = 10s, .volume_bytes = kVolumeBytes});
+  const auto fill_volume = [&](uint8_t byte) {
+    const Buffer data = Buffer::copy_from(std::vector(kWriteBytes, byte));
+    for (uint64_t offset = 0; offset < kVolumeBytes; offset += kWriteBytes)
+      ASSERT_OK(cluster.run_task(cluster.get_gateways().front().write("db", "disk", offset, data)));
+  };
+  const ExportName deleted{"db", "disk", "", "deleted"};
+  const ExportName kept{"db", "disk", "", "kept"};
+  fill_volume(1);
+  ASSERT_OK(cluster.run_task(admin.create_snapshots({deleted}, /*is_expendable=*/false)));
+  fill_volume(2);
+  cluster.advance_time(5s);
+  SimulatedServer& server = cluster.get_plain_member(pool_id);
+  ASSERT_OK(cluster.run_task(admin.set_maintenance({.names = {server.get_name()}}, 1h)));
+  server.crash();
+  ASSERT_OK(cluster.run_task(admin.delete_snapshot(deleted)));
+  fill_volume(3);
+  admin::TargetChange change;
+  change.set_snapshot_limit_bytes(kMiB);
+  ASSERT_OK(cluster.run_task(admin.set_pool_target("db", change)));
+  ASSERT_OK(cluster.run_task(admin.create_snapshots({kept}, /*is_expendable=*/true)));
+  server.start();
+  const auto is_counted = [&] { return cluster.get_pool_status(pool_id).snapshot_used_bytes() > 0; };
+  EXPECT_FALSE(cluster.wait_until(is_counted, 1min, 100ms));
+  EXPECT_EQ(cluster.run_task(admin.get_snapshot(kept))->record.state(), proto::VolumeSnapshot::READY);
+}
+
 TEST_F(SnapshotSpace, MovesReplicasThatCannotGrow) {
   ASSERT_OK(run_round(/*is_expendable=*/true));
   add_large_servers();

@@ -42,8 +42,17 @@ std::vector<VolumeSnapshot> list_unexpired_snapshots(const proto::VolumeLayout& 
 
 class FakeRunner final : public pool::TaskRunner {
  public:
-  Task<Result<pool::ShardBytes>> measure_rollback(const proto::SnapshotTask& /*task*/) override {
+  Task<Result<pool::RollbackGrowth>> measure_rollback(const proto::SnapshotTask& /*task*/) override {
     co_return absl::UnimplementedError("the fake shards have no contents");
+  }
+  Task<Result<pool::VolumeInspection>> inspect_volume(const SnapshotTask& task) override {
+    pool::VolumeInspection inspection;
+    for (const uint32_t shard_index : replication::list_volume_shards(task.volumes(0))) {
+      std::set<uint64_t>& snapshot_ids = inspection.visible_cuts[shard_index];
+      for (const replication::Cut& cut : shards_.blocks[{task.volumes(0).volume_id(), shard_index}].get_cuts())
+        snapshot_ids.insert(cut.snapshot_id);
+    }
+    co_return inspection;
   }
   FakeRunner(Runtime& runtime, FakeShards& shards, std::string name)
       : runtime_(runtime), shards_(shards), name_(std::move(name)) {}
@@ -650,12 +659,49 @@ TEST(SnapshotsThatARebuildLoses, AreCleanedAndTheirIdsAreNotReused) {
   for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->start();
   cluster.advance_time(10s);
   ASSERT_OK(remove_and_recover(cluster, lost_names));
-  ASSERT_TRUE(test.wait_for_cleanup());
   EXPECT_THAT(test.list_snapshots("a"), ElementsAre("1"));
   cluster.refresh_join_addresses();
   for (const char* rack : {"rack-1", "rack-2"}) cluster.add_server(rack);
   ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(test.pool_id); }, 2min));
+  ASSERT_TRUE(test.wait_for_cleanup());
+  EXPECT_THAT(test.list_snapshots("a"), ElementsAre("1"));
   EXPECT_GT(test.create_snapshots({"a@2"}).value().snapshot_id(), lost_id);
+}
+
+// The members that remain may have missed a move, which no config shows.
+TEST(SnapshotsWhoseCutARebuildLoses, ExpireAlone) {
+  SnapshotCluster test({.rack_count = 3, .servers_per_rack = 2}, {.volume_bytes = 0});
+  LoadedCluster& cluster = test.cluster;
+  ASSERT_OK(test.create_snapshots({"a@1"}));
+  const auto [key, outdated_block] = *test.shards.blocks.begin();
+  ASSERT_OK(test.create_snapshots({"a@2", "b@2"}));
+  test.shards.blocks[key] = outdated_block;
+  cluster.advance_time(5s);
+  std::vector<std::string> lost_names;
+  for (SimulatedServer& server : cluster.get_servers()) {
+    if (server.get_rack() == "rack-0") continue;
+    cluster.retire_server(server);
+    lost_names.push_back(server.get_name());
+  }
+  cluster.advance_time(10s);
+  ASSERT_OK(remove_and_recover(cluster, lost_names));
+  cluster.advance_time(10s);
+  EXPECT_THAT(test.list_snapshots("a"), ElementsAre("1", "2?"));
+  EXPECT_THAT(test.list_snapshots("b"), ElementsAre("2"));
+}
+
+// A recovery from the absent rack would bring the record back.
+TEST(DeletedSnapshots, AreFreedOnlyOnceEnoughRacksHaveStoredTheDeletion) {
+  SnapshotCluster test({.rack_count = 3, .servers_per_rack = 2}, {.volume_bytes = 0});
+  LoadedCluster& cluster = test.cluster;
+  ASSERT_OK(test.create_snapshots({"a@1"}));
+  for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->crash();
+  cluster.advance_time(15s);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().delete_snapshot({"db", "a", "", "1"})));
+  cluster.advance_time(1min);
+  EXPECT_EQ(test.shards.runs.back().task.kind(), SnapshotTask::CUT);
+  for (SimulatedServer* server : cluster.list_rack_servers("rack-0")) server->start();
+  EXPECT_TRUE(test.wait_for_cleanup());
 }
 
 TEST_F(Snapshots, AreRefusedButCanBeDeletedWithoutMetadataSpace) {

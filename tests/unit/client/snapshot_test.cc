@@ -4,6 +4,7 @@
 #include "client/quorum/quorum_write.h"
 #include "client/snapshot/snapshot_tasks.h"
 #include "client/snapshot/striped_snapshot.h"
+#include "client/snapshot/volume_inspection.h"
 #include "replication/lost_block.h"
 #include "simulation/runtime/planted_bug.h"
 #include "unit/client/shard_fixture.h"
@@ -29,8 +30,7 @@ class SnapshotTest : public ShardFixture {
     return {&gateway.volume, [](auto*) {}};
   }
 
-  Status run_task(Gateway& gateway, proto::SnapshotTask::Kind kind) {
-    proto::SnapshotTask task;
+  Status run_task(Gateway& gateway, proto::SnapshotTask::Kind kind, proto::SnapshotTask task = {}) {
     task.set_kind(kind);
     task.set_revision(revision);
     *task.add_volumes() = layout;
@@ -128,6 +128,20 @@ class SnapshotTest : public ShardFixture {
     ASSERT_OK(simulation.run_task(write_addresses(writer, replication::kControlBlock, garbage)));
     simulation.advance_time(5s);
     for (const size_t index : {0, 1, 2}) corrupt_blocks(index, 9);
+  }
+
+  // As a manager does once the volume has no snapshot.
+  Status replace_control_block(Gateway& gateway, Version version) {
+    layout.clear_snapshots();
+    ++revision;
+    proto::SnapshotTask task;
+    task.add_lost_controls()->set_epoch(version.epoch);
+    task.mutable_lost_controls(0)->set_sequence(version.sequence);
+    return run_task(gateway, proto::SnapshotTask::CLEANUP, task);
+  }
+
+  Version find_lost_version(Gateway& gateway) {
+    return simulation.run_task(inspect_volume(gateway.volume, layout)).value().lost_controls.at(0);
   }
 
   bool has_data(size_t server_index, BlockRange addresses) {
@@ -369,6 +383,36 @@ TEST_P(SnapshotRule, ReadNoticesAMergeBetweenItsProbes) {
   EXPECT_EQ(values, GetParam() ? (std::set{1, 2}) : std::set{1});
 }
 
+// A merge rewrites the control block after each batch.
+TEST_F(SnapshotTest, ReadEndsWhileTheControlBlockKeepsChanging) {
+  Gateway& writer = prepare_shard(3, 0);
+  ASSERT_OK(write_blocks(writer, kBlock, 2));
+  simulation.advance_time(1s);
+  Gateway& reader = add_gateway();
+  StripedSnapshot snapshot(share_volume(reader), layout, 1);
+  std::optional<Result<Buffer>> data;
+  reader.tasks.spawn([&]() -> Task<> { data = co_await snapshot.read(kBlock * kBlockBytes, kBlockBytes); });
+  const auto rewrite_control = [&]() -> Task<Status> {
+    ShardSession& session = **co_await writer.volume.open_session(0);
+    const auto admission = co_await session.admit_history_change(writer.volume.get_request_deadline());
+    const History::Turn turn(session.open_history(), /*is_exclusive=*/true);
+    co_return co_await session.open_history().write_control(session.open_history().get_control());
+  };
+  // No two requests of the reader see the same version.
+  for (int count = 0; count < 200 && !data; ++count) {
+    reader.process.pause();
+    simulation.advance_time(2ms);
+    ASSERT_OK(simulation.run_task(rewrite_control()));
+    simulation.advance_time(2ms);
+    reader.process.resume();
+    simulation.advance_time(1us);
+  }
+  reader.tasks.cancel_all();
+  ASSERT_TRUE(data.has_value());
+  ASSERT_OK(*data);
+  EXPECT_EQ(*(*data)->data(), 1);
+}
+
 // Server 0 has a failed write above the cut, misses its seal, and then reports it as the prior version.
 TEST_P(SnapshotRule, AbortedWriteDoesNotCountAsAnEarlierOverwrite) {
   plant_bug("snapshot.prior_version_ignores_seals");
@@ -483,8 +527,28 @@ TEST_F(SnapshotTest, EntryWhoseDataARepairUndoesIsAHole) {
 TEST_P(SnapshotRule, LastCleanupClearsTheEntriesOfALostControlBlock) {
   plant_bug("snapshot.keep_unlisted_entries");
   lose_control_block();
-  delete_snapshot(add_gateway(), 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(replace_control_block(gateway, find_lost_version(gateway)));
   EXPECT_EQ(has_data(0, {layout.slot_blocks(), replication::kControlBlockIndex}), GetParam());
+}
+
+// The survivor of a recovery has missed both the deletion of the snapshot and a resize over its slot.
+TEST_F(SnapshotTest, CutThatARecoveryBringsBackChangesNoLiveBlock) {
+  Gateway& gateway = prepare_shard(3, 1);
+  const BlockRange grown = replication::get_slot_blocks(layout.slot_blocks(), 1, {kBlock, kBlock + 1});
+  layout.set_slot_blocks(4 * layout.slot_blocks());
+  proto::ShardConfig next = replication::renew_config(config);
+  next.set_loss_revision(++revision);
+  commit_config(next);
+  simulation.advance_time(1s);
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  simulation.advance_time(1s);
+  EXPECT_FALSE(has_data(0, grown));
+  ASSERT_OK(
+      simulation.run_task(write_addresses(gateway, grown, Buffer::copy_from(std::vector<uint8_t>(kBlockBytes, 4)))));
+  delete_snapshot(gateway, 1);
+  EXPECT_TRUE(has_data(0, grown));
+  create_snapshot(gateway);
 }
 
 TEST_F(SnapshotTest, OutdatedCleanupClearsNoBlockThatAResizeHasMadeLive) {
@@ -617,7 +681,7 @@ TEST_F(AbsentIntactCopy, LeavesNoSuspectBlockBelowASealedWrite) {
   EXPECT_EQ(servers[4].get_status().corrupt_block_count, 0);
 }
 
-TEST_F(AbsentIntactCopy, StopsNoWriteOnceItsServerIsRemoved) {
+TEST_F(AbsentIntactCopy, StopsNoWriteOnceItsServerIsGivenUp) {
   Gateway& gateway = hide_intact_copy();
   replace_absent_server();
   ASSERT_OK(write_blocks(gateway, kBlock, 2));
@@ -687,11 +751,16 @@ TEST_P(LostSnapshotBlock, FailsAloneAndStopsNoWrite) {
   for (const uint64_t block : {kBlock - 1, kBlock + 1}) EXPECT_EQ(read_snapshot_block(gateway, 1, block), 3);
 }
 
-TEST_F(SnapshotTest, LostControlBlockEndsTheSnapshotsButNotTheVolume) {
+TEST_F(SnapshotTest, LostControlBlockIsReplacedOnlyInTheVersionThatACleanupNames) {
   lose_control_block();
   Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 100, 3));
+  simulation.advance_time(1min);
+  const Version version = find_lost_version(gateway);
+  EXPECT_FALSE(replace_control_block(gateway, {version.epoch, version.sequence - 1}).ok());
+  ASSERT_EQ(find_lost_version(gateway), version);
+  ASSERT_OK(replace_control_block(gateway, version));
   for (uint64_t block = 100; block < 100 + 2 * kMaxTailWriteCount; ++block) ASSERT_OK(write_blocks(gateway, block, 3));
-  EXPECT_TRUE(absl::IsNotFound(read_snapshot(gateway, 1, {100, 101}).status()));
   // The slot of the lost snapshot is reused, and its entry must not return.
   const uint64_t snapshot_id = create_snapshot(gateway);
   write_and_pause(gateway);

@@ -482,6 +482,7 @@ Task<Status> AdminClient::release_volume(std::string pool_name, std::string volu
   request.set_name(volume_name);
   request.set_gateway_name(gateway_name);
   request.set_is_cancelled(is_cancelled);
+  request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   co_return (co_await call_manager(pool_name, request, warning)).status();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/hash/hash.h>
+
 #include <map>
 #include <mutex>
 
@@ -7,17 +9,18 @@
 
 namespace fedpool::cli {
 
-// Assigns volumes to a gateway's threads in turn. All connections to one volume get the same thread, because otherwise
-// the threads would hand its shards back and forth. Thread-safe.
+// Assigns volumes to a gateway's threads in turn, and by a hash once its table is full. A volume never changes its
+// thread, because that has the claim and the order of its connections. Thread-safe.
 class VolumeRouter {
  public:
   explicit VolumeRouter(size_t thread_count) : thread_count_(thread_count) {}
 
   size_t get_thread_index(const ExportName& name) {
     const std::scoped_lock lock(mutex_);
-    if (index_by_names_.size() > kMaxRememberedVolumes) index_by_names_.clear();
-    const size_t next_index = index_by_names_.size() % thread_count_;
-    return index_by_names_.try_emplace({name.pool_name, name.volume_name}, next_index).first->second;
+    const std::pair names(name.pool_name, name.volume_name);
+    if (index_by_names_.size() < kMaxRememberedVolumes) index_by_names_.try_emplace(names, index_by_names_.size());
+    const auto entry = index_by_names_.find(names);
+    return (entry != index_by_names_.end() ? entry->second : absl::HashOf(names)) % thread_count_;
   }
 
  private:

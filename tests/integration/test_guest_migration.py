@@ -246,6 +246,14 @@ def test_clients_of_one_gateway_exclude_each_other(fleet: Fleet, stack: ExitStac
     assert run_write(second, b"e") == 0
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="NBD does not identify its clients")
+def test_nbd_clients_of_one_gateway_exclude_each_other(fleet: Fleet) -> None:
+    fleet.cli.run("volume", "set", VOLUME, "--exclusive")
+    first = fleet.connect_volume(VOLUME, "source")
+    first.pwrite(b"a" * BLOCK_BYTES, 0)
+    expect_nbd_refusal(fleet, "source")
+
+
 def test_gateways_of_one_name_exclude_each_other(fleet: Fleet) -> None:
     fleet.cli.run("volume", "set", VOLUME, "--exclusive")
     fleet.add_gateway("twin", name="source")
@@ -279,6 +287,11 @@ def test_claim_of_a_paused_guest_ends_with_its_connection(fleet: Fleet, holder: 
 def test_claim_of_a_closed_connection_is_void(fleet: Fleet, stack: ExitStack) -> None:
     fleet.cli.run("volume", "set", VOLUME, "--exclusive")
     manager = fleet.cli.get_pool("db")["manager"]
+    # The gateway learns the manager's address, so that its next claim is sent at once.
+    earlier_writer = fleet.connect_volume(VOLUME, "source")
+    earlier_writer.pwrite(b"a" * BLOCK_BYTES, 0)
+    earlier_writer.shutdown()
+    wait_until(lambda: get_holder(fleet) is None, "the end of the claim")
     guest = FrontEnd(stack)
     guest.start_device(get_path(fleet, "source"))
     guest.read_bytes(0, BLOCK_BYTES)

@@ -33,17 +33,6 @@ proto::PoolCommand make_header_command(const ReplicatedState& state, std::string
   return command;
 }
 
-bool is_request_applied(const ReplicatedState& state, uint64_t request_id) {
-  const auto& request_ids = state.get_header().request_ids();
-  return request_id != 0 && std::count(request_ids.begin(), request_ids.end(), request_id) > 0;
-}
-
-void record_request(proto::PoolCommand& command, uint64_t request_id) {
-  auto& request_ids = *command.mutable_header()->mutable_request_ids();
-  request_ids.Add(request_id);
-  if (request_ids.size() > kRetainedRequestCount) request_ids.erase(request_ids.begin());
-}
-
 size_t count_planned_shards(const proto::ShardPlan& plan) {
   return plan.capacity_bytes_size() - std::count(plan.capacity_bytes().begin(), plan.capacity_bytes().end(), 0);
 }
@@ -194,6 +183,17 @@ bool differs_only_in_limits(proto::PoolTarget target, const proto::PoolTarget& o
 }
 
 }  // namespace
+
+bool is_request_applied(const ReplicatedState& state, uint64_t request_id) {
+  const auto& request_ids = state.get_header().request_ids();
+  return request_id != 0 && std::count(request_ids.begin(), request_ids.end(), request_id) > 0;
+}
+
+void record_request(proto::PoolCommand& command, uint64_t request_id) {
+  auto& request_ids = *command.mutable_header()->mutable_request_ids();
+  request_ids.Add(request_id);
+  if (request_ids.size() > kRetainedRequestCount) request_ids.erase(request_ids.begin());
+}
 
 Status make_missing_volume_error(const ReplicatedState& state, const std::string& name) {
   return absl::NotFoundError(fmt::format("volume {}/{} does not exist", state.get_header().name(), name));

@@ -52,6 +52,10 @@ const proto::VolumeLayout* find_requested_volume(const ReplicatedState& state, c
                                                                                                        : nullptr;
 }
 
+// The header remembers the latest requests. record_request() requires a `command` that has the header.
+bool is_request_applied(const ReplicatedState& state, uint64_t request_id);
+void record_request(proto::PoolCommand& command, uint64_t request_id);
+
 Status make_missing_volume_error(const ReplicatedState& state, const std::string& name);
 
 }  // namespace fedpool::pool

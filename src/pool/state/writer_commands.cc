@@ -138,6 +138,36 @@ proto::PoolCommand make_admission_command(const ReplicatedState& state, const pr
   return command;
 }
 
+Result<proto::PoolCommand> make_release_command(const ReplicatedState& state,
+                                                const proto::ReleaseVolumeRequest& request) {
+  const std::string& gateway_name = request.gateway_name();
+  FEDPOOL_RETURN_IF_ERROR(validate_name(gateway_name));
+  const proto::VolumeLayout* volume = find_requested_volume(state, request);
+  if (volume == nullptr) return make_missing_volume_error(state, request.name());
+  const std::string volume_name = format_volume_name(state, *volume);
+  if (request.is_cancelled()) return make_admission_command(state, *volume, gateway_name);
+  if (!volume->has_exclusive()) return absl::FailedPreconditionError("volume " + volume_name + " is not exclusive");
+  proto::PoolCommand command;
+  if (is_released(*volume, gateway_name)) return command;
+  proto::ExclusiveState& exclusive = add_volume_change(state, *volume, command);
+  const auto& released = exclusive.released_gateways();
+  if (!exclusive.holder().empty() && exclusive.holder() != gateway_name) {
+    return absl::FailedPreconditionError(
+        fmt::format("volume {} is held by gateway {}, not by {}", volume_name, exclusive.holder(), gateway_name));
+  }
+  if (released.size() >= kMaxReleasedGatewayCount) {
+    return absl::ResourceExhaustedError(fmt::format("volume {} has the maximum of {} released gateways; --cancel one",
+                                                    volume_name, kMaxReleasedGatewayCount));
+  }
+  exclusive.add_released_gateways(gateway_name);
+  if (exclusive.has_identity()) exclusive.mutable_identity()->set_claimant_id(kNbdClaimantId);
+  exclusive.clear_holder();
+  exclusive.set_needs_fence(true);
+  add_event(command, "volume_released",
+            fmt::format("released volume {} from gateway {}", volume->name(), gateway_name));
+  return command;
+}
+
 }  // namespace
 
 void set_exclusive(const ReplicatedState& state, proto::VolumeLayout& volume, bool is_exclusive) {
@@ -170,32 +200,13 @@ Result<proto::PoolCommand> make_command(const ReplicatedState& state, const prot
   return command;
 }
 
+// The request is recorded in any case, so that a late copy of it cannot undo a later release or cancellation.
 Result<proto::PoolCommand> make_command(const ReplicatedState& state, const proto::ReleaseVolumeRequest& request) {
-  const std::string& gateway_name = request.gateway_name();
-  FEDPOOL_RETURN_IF_ERROR(validate_name(gateway_name));
-  const proto::VolumeLayout* volume = find_requested_volume(state, request);
-  if (volume == nullptr) return make_missing_volume_error(state, request.name());
-  const std::string volume_name = format_volume_name(state, *volume);
-  if (request.is_cancelled()) return make_admission_command(state, *volume, gateway_name);
-  if (!volume->has_exclusive()) return absl::FailedPreconditionError("volume " + volume_name + " is not exclusive");
-  proto::PoolCommand command;
-  if (is_released(*volume, gateway_name)) return command;
-  proto::ExclusiveState& exclusive = add_volume_change(state, *volume, command);
-  const auto& released = exclusive.released_gateways();
-  if (!exclusive.holder().empty() && exclusive.holder() != gateway_name) {
-    return absl::FailedPreconditionError(
-        fmt::format("volume {} is held by gateway {}, not by {}", volume_name, exclusive.holder(), gateway_name));
-  }
-  if (released.size() >= kMaxReleasedGatewayCount) {
-    return absl::ResourceExhaustedError(fmt::format("volume {} has the maximum of {} released gateways; --cancel one",
-                                                    volume_name, kMaxReleasedGatewayCount));
-  }
-  exclusive.add_released_gateways(gateway_name);
-  if (exclusive.has_identity()) exclusive.mutable_identity()->set_claimant_id(kNbdClaimantId);
-  exclusive.clear_holder();
-  exclusive.set_needs_fence(true);
-  add_event(command, "volume_released",
-            fmt::format("released volume {} from gateway {}", volume->name(), gateway_name));
+  if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
+  Result<proto::PoolCommand> command = make_release_command(state, request);
+  if (!command.ok() || request.request_id() == 0) return command;
+  *command->mutable_header() = state.get_header();
+  record_request(*command, request.request_id());
   return command;
 }
 

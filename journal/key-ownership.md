@@ -20,9 +20,11 @@ because they are not on the disks.
 The founder gets the permission at `cluster init`, and a disk of an earlier release if its host record is still there. A voter
 without it asks the others once a second. The audit asks the voters before it destroys a key, and `key adopt` grants it anew.
 
+A tester broke the first version in two ways. A copy that 0.5.0 had already started looked intact to 0.6.0, so the verdict now
+uses the disk's history of its last 32 starts. A gateway of 0.5.0 asks for no permission, so the servers refuse the query with
+which its audit begins (`test_previous_release_destroys_no_key`).
+
 ## What it does not cover
 
 - A copy of whole hosts with their records cannot be told from the original.
-- A disk of 0.5.0 shows the missing record only in its first start on the new host. A kill in that start, after the disk's
-  history is stored and before the verdict is, makes the server an owner.
 - Both clusters give the next volume the same ID, so new volumes in both would share a key. Neither loses data by that.

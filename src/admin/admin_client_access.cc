@@ -79,6 +79,7 @@ Task<Result<GatewayCredential>> AdminClient::issue_gateway_credential(std::strin
   uint32_t highest_generation = 0;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await publish_gateway_generation(contact->cluster(), gateway_name, highest_generation));
   *generation = std::max(*generation, highest_generation);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await caller_guard_.admit_change());
   // A server admits a later generation than it knows, so the others may learn it from gossip. A revocation asks them
   // all.
   while (membership::is_revoked_generation(*generation)) {
@@ -93,6 +94,7 @@ Task<Result<GatewayRevocation>> AdminClient::revoke_gateway(std::string gateway_
   Result<uint32_t> generation =
       co_await get_gateway_generation(contact->server().address(), gateway_name, /*is_for_credential=*/false);
   if (!generation.ok()) co_return generation.status();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await caller_guard_.admit_change());
   // A second revocation suggests a credential that only a server outside the listing knows.
   const bool is_repeated = membership::is_revoked_generation(*generation);
   uint64_t closed_link_count = 0;

@@ -80,6 +80,7 @@ Task<Result<ServerRecords>> AdminClient::select_servers(ServerSelection selectio
 Task<Status> AdminClient::set_drain(std::string server_name, bool is_draining) {
   const Result<proto::ServerRef> server = co_await resolver_.find_running_server(server_name);
   if (!server.ok()) co_return server.status();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await caller_guard_.admit_change());
   co_return co_await set_drain(*server, is_draining);
 }
 
@@ -147,6 +148,7 @@ Task<Result<std::vector<proto::ServerRef>>> AdminClient::set_drains(ServerSelect
   const Result<std::vector<proto::ServerRef>> servers =
       co_await select_drained_servers(std::move(selection), is_draining);
   FEDPOOL_CO_RETURN_IF_ERROR(servers.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await caller_guard_.admit_change());
   FEDPOOL_CO_RETURN_IF_ERROR(co_await run_until_failure(runtime_, servers->size(), servers->size(), [&](size_t index) {
     return set_drain((*servers)[index], is_draining);
   }));
@@ -231,6 +233,7 @@ Task<Status> AdminClient::set_maintenance(ServerSelection selection, Duration du
   if (!selected.ok()) co_return selected.status();
   MaintenanceSender sender(runtime_, endpoint_, *servers, selection.host.empty() ? selection.rack : "", *selected);
   const Status query_status = co_await sender.fetch_windows();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await caller_guard_.admit_change());
   if (duration == 0s) co_return co_await sender.set_windows(duration);
   FEDPOOL_CO_RETURN_IF_ERROR(query_status);
 
@@ -318,6 +321,7 @@ Task<Result<std::vector<ServerRemoval>>> AdminClient::remove_identities(std::vec
     server_ids.insert(server_ids.end(), removal->server_ids.begin(), removal->server_ids.end());
   });
   FEDPOOL_CO_RETURN_IF_ERROR(status);
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await caller_guard_.admit_change());
   FEDPOOL_CO_RETURN_IF_ERROR(co_await fleet_.remove_servers(server_ids));
   co_return removals;
 }

@@ -27,6 +27,13 @@ class CallerGuard {
     co_return absl::OkStatus();
   }
 
+  // For a change of servers or gateways. Call it once, between the lookups and the change. Fails with kUnavailable.
+  Task<Status> admit_change() {
+    if (!confirm_caller_) co_return absl::OkStatus();
+    const Status status = co_await confirm_caller_();
+    co_return status.ok() ? status : absl::UnavailableError(status.message());
+  }
+
  private:
   std::function<Task<Status>()> confirm_caller_;
   std::string admitted_request_;

@@ -36,6 +36,15 @@ bool is_gateway_method(uint32_t method_id) {
   return is_data_path || is_task_runner || is_lookup || is_monitoring;
 }
 
+// A gateway or command of 0.5.0 starts each destruction of keys with this query, and then requires no proof.
+bool is_unproven_key_audit(const rpc::Link& link, uint32_t method_id, ByteSpan body) {
+  proto::FindPoolRequest request;
+  return link.get_version().protocol_version < rpc::kGatedProtocolVersion && !link.get_peer_identity().name.empty() &&
+         is_one_of<proto::FindPoolRequest>(method_id) &&
+         request.ParseFromArray(body.data(), static_cast<int>(body.size())) && request.pool_id() != 0 &&
+         !request.is_stale_allowed();
+}
+
 }  // namespace
 
 Status ServerAccessPolicy::admit_peer(const rpc::PeerIdentity& peer) const {
@@ -52,6 +61,8 @@ Status ServerAccessPolicy::admit_request(const rpc::LinkPtr& link, uint32_t meth
   if (peer.is_gateway && !is_gateway_method(method_id)) {
     return absl::PermissionDeniedError("a gateway may not make this request, which needs the cluster secret");
   }
+  if (is_unproven_key_audit(*link, method_id, body))
+    return absl::FailedPreconditionError("only fedpool 0.6.0 or later may destroy keys; upgrade this program");
   if (peer.is_gateway && observe_contact_ && is_one_of<proto::GetClusterRecordRequest>(method_id))
     observe_contact_(*link);
   if (const std::optional<std::string> change = describe_change(method_id, body, get_pool_name_)) {

@@ -1,5 +1,7 @@
 #include "traffic/volume_limiter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -40,6 +42,12 @@ bool VolumeLimiter::Limit::consume_tokens(double amount, TimePoint now) {
   return unreported_amount_ > burst_ && std::exchange(is_reported_idle_, false);
 }
 
+void VolumeLimiter::Limit::cancel_debt(TimePoint now) {
+  const double debt = std::max(0.0, -bucket_.get_balance(now));
+  bucket_.consume(-debt, now);
+  unreported_amount_ = std::max(0.0, unreported_amount_ - debt);
+}
+
 // The debt of a large request is reported as it is repaid. Otherwise the manager would make up for it too.
 std::optional<proto::RateUsage> VolumeLimiter::Limit::take_usage(TimePoint now) {
   const double balance = bucket_.get_balance(now);
@@ -75,6 +83,11 @@ Task<> VolumeLimiter::wait_for_tokens(uint64_t payload_bytes) {
   const ScopedIncrement waiting(waiting_count_);
   const Mutex::Guard lock = co_await queue_.lock();
   charge_request(payload_bytes);
+  // Only this request can be in debt. If it is cancelled, it transfers nothing.
+  const absl::Cleanup cancel_debts = [this] {
+    requests_.cancel_debt(scheduler_.get_time());
+    bytes_.cancel_debt(scheduler_.get_time());
+  };
   for (TimePoint now = scheduler_.get_time();; now = scheduler_.get_time()) {
     const TimePoint ready_time = std::max(requests_.get_ready_time(now), bytes_.get_ready_time(now));
     if (ready_time <= now) co_return;

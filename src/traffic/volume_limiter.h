@@ -43,6 +43,7 @@ class VolumeLimiter {
     }
     // Returns whether this ends an idle period. The share may then predate many other consumers.
     bool consume_tokens(double amount, TimePoint now);
+    void cancel_debt(TimePoint now);
     std::optional<proto::RateUsage> take_usage(TimePoint now);
 
    private:

@@ -7,6 +7,7 @@ import os
 import random
 import struct
 import subprocess
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -235,3 +236,13 @@ def test_key_program_fails_below_a_mount_point_that_is_not_mounted(tmp_path: Pat
         (tmp_path / "fstab").write_text(f"server:/keys {mount_point} nfs defaults 0 0\n")
         assert subprocess.run([KEY_PROGRAM, "create", "ab-1"], env=environment, check=False).returncode == exit_code
         assert (directory / "ab-1").exists() == (exit_code == 0)
+
+
+def test_previous_release_destroys_no_key(fleet: Fleet, get_release_binary: Callable[[str], Path]) -> None:
+    run_client("nbdinfo", fleet.get_uri("db/disk", "host"))
+    fleet.stop_processes("host")
+    fleet.cli.run("volume", "delete", "db/disk", "--force")
+    fleet.cli.binary = get_release_binary("0.5.0")
+    result = fleet.cli.run_unchecked("key", "prune", f"--key-command={fleet.directory / 'keys.sh'}")
+    assert (result.returncode, "upgrade this program" in result.stdout) == (1, True), result
+    assert list_key_paths(fleet)

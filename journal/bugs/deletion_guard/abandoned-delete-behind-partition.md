@@ -10,3 +10,6 @@
   every call of a manager passes through it. An interim response would have confused simple clients.
 - **Cost:** One round trip to the client per change. Behind a proxy, the proof covers only the proxy's connection.
 - **Test:** `test_deletion_whose_fin_is_lost_spares_a_later_namesake`.
+- **Follow-up:** a second tester revoked a later gateway credential in the same way. Credentials of gateways, drains, maintenance
+  and removals now take the proof too (`test_revocation_whose_fin_is_lost_spares_a_later_credential`). A late creation can
+  still leave an empty pool.

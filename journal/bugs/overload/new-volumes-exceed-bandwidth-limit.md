@@ -10,3 +10,5 @@
 - **Cost:** The first request of a limited volume, and any request above the burst, waits before instead of after its
   transfer.
 - **Test:** `test_new_volumes_stay_within_the_bandwidth_of_their_pool`.
+- **Follow-up:** a second tester showed that the first version left a cancelled request charged, so 20 abandoned reads stalled
+  the volume for 19 s. A cancellation now ends the debt (`VolumeLimiter.RequestWaitsForItsOwnTokensButNotForThoseOfCancelledOnes`).

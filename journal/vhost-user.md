@@ -52,7 +52,7 @@ just closes the connections.
 |---|---|---|
 | A truncated memory file | A SIGBUS handler maps a private page and marks the memory as damaged, before any copied byte is used. | Requiring seals excludes hugetlbfs files, and does not cover a lack of huge pages. `process_vm_readv` costs a system call per access. |
 | An outage | Retry without a timeout. | `vhost-user-blk-pci` has no `werror=stop`, so an error makes the guest's file system read-only. |
-| A conflict with another gateway | Retry too ([proof](../docs/internals/proofs.md#a-write-that-must-not-fail)). | An error: a backup that only reads can cause the same report. |
+| A conflict with another gateway | Retry too ([proof](../docs/internals/proofs.md#two-gateways-write-one-block)). | An error: a backup that only reads can cause the same report. |
 | The handshake | Only `GET_CONFIG` and `GET_VRING_BASE` wait for the cluster. Threads are assigned by name, which needs no lookup. | Opening the volume first freezes QEMU's main loop when it reconnects during an outage. |
 | A resize | One lookup every 2 s, which the volumes of a pool share. The notification repeats until the front end reads the config. | One notification: QEMU 7.2 ignores it while the device is stopped, and reads no config when it reconnects. |
 | Kicks | Edge-triggered epoll, with no read of the eventfd. | |

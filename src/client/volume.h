@@ -13,6 +13,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "base/units.h"
+#include "runtime/scoped_increment.h"
 #include "traffic/write_source.h"
 
 namespace fedpool::client {
@@ -44,11 +45,13 @@ class RequestOrigin : public traffic::WriteSource {
   // Whether a later connection of the tenant may have caused the fence `conflict_number` after it closed this one.
   [[nodiscard]] virtual bool is_superseded(uint64_t /*conflict_number*/) const { return false; }
 
-  // Whether the tenant may have closed the connection before the fence `fence_number`, and awaits no reply, although it
-  // has left its writes to be completed. `fence_count` is as above.
-  [[nodiscard]] virtual bool is_abandoned(uint64_t /*fence_number*/, uint64_t /*fence_count*/) const { return false; }
-  // Reports that a write makes progress, or that it waits for a rate limit until `time`.
-  virtual void record_progress(TimePoint /*time*/) const {}
+  // Whether the tenant awaits no reply, and has left its writes to be completed, and may have closed the connection
+  // before the fence `fence_number`, which had ended by `time`.
+  [[nodiscard]] virtual bool is_abandoned(uint64_t /*fence_number*/, TimePoint /*time*/) const { return false; }
+
+  // The result counts a write that waits for a rate limit of its volume.
+  [[nodiscard]] ScopedIncrement count_throttled_write() const { return ScopedIncrement(throttled_write_count_); }
+  [[nodiscard]] bool has_throttled_write() const { return throttled_write_count_ > 0; }
 
   // As is_disconnected(), but asks the connection only once per value of the gateway's `fence_count`.
   [[nodiscard]] bool is_disconnected_after_fence(uint64_t fence_count) const {
@@ -68,6 +71,7 @@ class RequestOrigin : public traffic::WriteSource {
 
   uint64_t id_ = ++last_id_;
   mutable uint64_t verified_fence_count_ = 0;
+  mutable size_t throttled_write_count_ = 0;
 };
 
 using BufferList = absl::InlinedVector<Buffer, 1>;

@@ -15,6 +15,7 @@ class PeerProber {
   // The socket was open at `open_time`.
   PeerProber(Scheduler& scheduler, const Stream& stream, std::function<bool()> send_probe, TimePoint open_time);
 
+  [[nodiscard]] bool needs_proofs() const { return proven_fence_count_ != UINT64_MAX; }
   // Whether the socket was open after the gateway's fence `fence_number`.
   [[nodiscard]] bool has_proof(uint64_t fence_number) const {
     return fence_number <= proven_fence_count_ || FEDPOOL_PLANTED_BUG("nbd.skip_probe");

@@ -98,6 +98,17 @@ bool Transmission::is_disconnected() const {
   return !is_within_grace_period() && channel_.is_peer_closed() && !FEDPOOL_PLANTED_BUG("nbd.ignore_close");
 }
 
+// The clock is read before each observation of the open socket, so a later time orders that after the fence.
+bool Transmission::is_abandoned(uint64_t fence_number, TimePoint time) const {
+  if (FEDPOOL_PLANTED_BUG("nbd.complete_abandoned_write")) return false;
+  if (prober_.needs_proofs())
+    return prober_.is_reset() && !prober_.has_proof(fence_number) && prober_.get_proven_time() <= time;
+  if (fence_number <= present_fence_number_) return false;
+  if (channel_.get_stream().is_peer_gone()) return last_open_time_ <= time;
+  present_fence_number_ = fence_number;
+  return false;
+}
+
 bool Transmission::is_within_grace_period() const {
   return has_disconnect_request_ && scheduler_.get_time() < get_grace_end_time(last_open_time_, last_completion_time_);
 }
@@ -154,6 +165,7 @@ void Transmission::poll_peer() {
   const TimePoint now = scheduler_.get_time();
   const DeliveryProgress progress = channel_.get_stream().get_delivery_progress().value_or(DeliveryProgress());
   if (!channel_.is_peer_closed()) last_open_time_ = now;
+  if (has_disconnect_request_ && has_throttled_write()) extend_grace_periods(now);
   const bool is_ending = has_disconnect_request_ || state_ == State::kFinishing;
   if (progress.is_host_silent || (is_ending && (must_cancel_requests() || (progress.is_reset && is_disconnected())))) {
     set_state(State::kAborted);

@@ -172,10 +172,28 @@ void CommitState::merge(const proto::CommitState& other) {
   const std::span values(other.incomplete_blocks().data(), other.incomplete_blocks().size());
   set_incomplete_blocks(epoch, parse_extent_values(values, epoch).value_or(ExtentList()));
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
+  const proto::LastWriter& writer = other.last_writer();
+  merge_last_writer({{writer.epoch(), writer.sequence()},
+                     writer.writer_id(),
+                     writer.has_earlier_writes(),
+                     {writer.migration_epoch(), writer.migration_sequence()}});
+}
+
+proto::CommitState make_last_writer_message(const LastWriter& record) {
+  proto::CommitState message;
+  if (!record.exists()) return message;
+  proto::LastWriter& writer = *message.mutable_last_writer();
+  writer.set_epoch(record.version.epoch);
+  writer.set_sequence(record.version.sequence);
+  writer.set_writer_id(record.writer_id);
+  writer.set_has_earlier_writes(record.has_earlier_writes);
+  writer.set_migration_epoch(record.migration_version.epoch);
+  writer.set_migration_sequence(record.migration_version.sequence);
+  return message;
 }
 
 proto::CommitState CommitState::to_message() const {
-  proto::CommitState message;
+  proto::CommitState message = make_last_writer_message(last_writer_);
   *message.mutable_watermark() = to_text(get_object_bytes(watermark_));
   *message.mutable_seal_floor() = to_text(get_object_bytes(seal_floor_));
   *message.mutable_seals() = to_text(get_array_bytes(seals_));

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/aborted_writes.h"
+#include "replication/last_writer.h"
 #include "replication/replication.pb.h"
 #include "store/block_store.h"
 
@@ -72,6 +73,9 @@ class CommitState {
   }
   [[nodiscard]] uint64_t compute_exception_digest() const;
 
+  [[nodiscard]] const LastWriter& get_last_writer() const { return last_writer_; }
+  void merge_last_writer(const LastWriter& record) { last_writer_.merge(record); }
+
   // Requires !may_have_incomplete(..., versions). Keeps that result when higher versions become incomplete.
   void mark_complete(VersionRange versions);
   void mark_incomplete(Version version) { incomplete_through_ = std::max(incomplete_through_, version); }
@@ -100,6 +104,10 @@ class CommitState {
   std::vector<AbortedWrites> aborted_writes_;
   ExtentList incomplete_blocks_;
   uint64_t incomplete_blocks_epoch_ = 0;
+  LastWriter last_writer_;
 };
+
+// Returns a state that has only `record`.
+proto::CommitState make_last_writer_message(const LastWriter& record);
 
 }  // namespace fedpool::replication

@@ -26,6 +26,10 @@ void compute_digests(Member& member, ReplicaStatus& status) {
       status.block_digest += XXH3_64bits_withSeed(&digest, sizeof(digest), to_number(volume_id));
     }
     const CommitState& commit_state = member.get_volume_state(volume_id)->commit_state;
+    if (commit_state.get_last_writer().exists()) {
+      const std::string bytes = make_last_writer_message(commit_state.get_last_writer()).SerializeAsString();
+      status.seal_digest += XXH3_64bits_withSeed(bytes.data(), bytes.size(), to_number(volume_id));
+    }
     if (commit_state.get_seals().empty() && commit_state.get_incomplete_through() == Version{}) continue;
     // Equal aborted writes may have replaced different versions.
     if (member.get_view(volume_id).has_skipped_write()) status.seal_digest += to_number(member.get_grant_id());
@@ -372,16 +376,23 @@ Task<> Member::wait_for_writes() {
   }
 }
 
+bool Member::needs_seal_record(const CommitState& commit_state) const {
+  const Version converged_through = get_config_start(quorum_ ? get_config().converged_number() : 0);
+  return commit_state.has_exceptions() || commit_state.get_incomplete_through() > converged_through;
+}
+
 std::optional<std::string> Member::make_seal_record(const CommitState& commit_state) const {
+  if (!needs_seal_record(commit_state)) {
+    if (!commit_state.get_last_writer().exists()) return std::nullopt;
+    return make_last_writer_message(commit_state.get_last_writer()).SerializeAsString();
+  }
   proto::CommitState message = commit_state.to_message();
   message.clear_watermark();
   for (std::string* version :
        {message.mutable_seal_floor(), message.mutable_incomplete_through(), message.mutable_complete_through()}) {
     if (decode_object<Version>(to_bytes(*version)) == Version{}) version->clear();
   }
-  const Version converged_through = get_config_start(quorum_ ? get_config().converged_number() : 0);
-  const bool is_needed = commit_state.has_exceptions() || commit_state.get_incomplete_through() > converged_through;
-  return is_needed ? std::optional(message.SerializeAsString()) : std::nullopt;
+  return message.SerializeAsString();
 }
 
 Task<Status> Member::persist_seals(VolumeId volume_id) {

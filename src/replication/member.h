@@ -46,7 +46,7 @@ struct MemberContext {
   StepQueue sync_steps{runtime};
 };
 
-// A member's state for one volume. Only the seals and, with each write, the watermark are durable.
+// A member's state for one volume. Only the seals, the last writer and, with each write, the watermark are durable.
 struct VolumeState {
   uint64_t epoch = 0;
   uint64_t owner_id = 0;
@@ -208,6 +208,8 @@ class Member {
     return !running_writes_.empty() && running_writes_.front().number <= write_count;
   }
   Task<Status> persist_seals(VolumeId volume_id);
+  // Whether more than the last writer of `commit_state` has to be durable.
+  [[nodiscard]] bool needs_seal_record(const CommitState& commit_state) const;
   // Returns nullopt if nothing of `commit_state` has to be durable.
   [[nodiscard]] std::optional<std::string> make_seal_record(const CommitState& commit_state) const;
   SealSpace& get_seal_space() { return seal_space_; }

@@ -191,7 +191,8 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
   write.link_sources = std::move(request.link_sources);
   write.is_deferrable = write.data.empty() && (header.probe_flags & RequestHeader::kDeferrable) != 0;
   write.priority = get_write_priority(header);
-  if (write.priority != store::WritePriority::kRecovery && !member.get_seal_space().admit_write(header.volume_id)) {
+  if (write.priority != store::WritePriority::kRecovery && !member.get_seal_space().admit_write(header.volume_id) &&
+      member.needs_seal_record(member.get_volume_state(header.volume_id)->commit_state)) {
     co_return member.is_standby() ? ReplyStatus::kOverloaded : ReplyStatus::kNoSpace;
   }
   // The reservation covers all pieces, so that a refused write leaves nothing behind.
@@ -328,6 +329,18 @@ Task<bool> wait_for_handover(Member& member, const VolumeState& state, const pro
   co_return false;
 }
 
+// A gateway of 0.5.0, or one that has not seen the version gate open, may write without a record. Returns whether the
+// member has made one for it, which it must then store. Without space for that, the gateway must still be able to read.
+bool share_epoch(const Member& member, VolumeState& state, const proto::FenceRequest& request) {
+  if (request.registers_writers()) return false;
+  if (!state.commit_state.get_last_writer().exists() && !request.commit_state().has_last_writer() &&
+      !member.get_context().endpoint.is_version_gate_open()) {
+    return false;
+  }
+  state.commit_state.merge_last_writer({.version = get_epoch_start(request.epoch())});
+  return true;
+}
+
 void serve_release(Member& member, const RequestHeader& header) {
   VolumeState& state = *member.get_volume_state(header.volume_id);
   // The sender of an epoch from before the restart may count on a seal that an old disk has lost.
@@ -437,6 +450,8 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
     state->owner_gateway_id = request.gateway_id();
     if (!FEDPOOL_PLANTED_BUG("fence_ignores_running_writes")) co_await member.wait_for_writes();
     co_await member.get_epoch_record().cover_epoch(request.epoch());
+    if (!member.is_deleted(volume_id) && share_epoch(member, *state, request))
+      (co_await member.persist_seals(volume_id)).IgnoreError();
     is_granted = can_grant_epoch(member, request);
   }
   if (attach_newer_config(member, request.config(), response)) co_return response;

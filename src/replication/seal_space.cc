@@ -7,6 +7,12 @@
 #include <utility>
 
 namespace fedpool::replication {
+namespace {
+
+// A further seal in a record needs no key, so the second allowance has room for this too.
+constexpr uint64_t kLastWriterBytes = 32;
+
+}  // namespace
 
 SealSpace::SealSpace(store::MetadataStore& metadata, GrantId grant_id)
     : metadata_(metadata), key_prefix_(fmt::format("replication/seals/{:016x}/", to_number(grant_id))) {
@@ -27,7 +33,7 @@ void SealSpace::release_reservation() {
 // The first record of a volume is part of the allowance. Only its next owner drops the seals of an idle volume, so they
 // must not block the other volumes.
 bool SealSpace::admit_write(VolumeId volume_id) {
-  if (used_bytes_ <= get_write_limit_bytes()) return true;
+  if (used_bytes_ <= get_write_limit_bytes() + kLastWriterBytes * record_bytes_.size()) return true;
   if (used_bytes_ - get_write_limit_bytes() > metadata_.get_metadata_free_bytes(store::MetadataUse::kGrowth)) {
     return !record_bytes_.contains(volume_id);
   }

@@ -13,7 +13,8 @@ namespace fedpool::replication {
 
 // The seal records of one grant, and the metadata space that is reserved for them: twice an allowance.
 // Seals grow only after writes, so a shortage refuses the writes and not the seals that reads need.
-// Invariant: after an admitted write to a sealed volume, at least one allowance is reserved and unused.
+// Invariant: after an admitted write to a sealed volume, at least one allowance is reserved and unused, less the last
+// writer of each record.
 class SealSpace {
  public:
   SealSpace(store::MetadataStore& metadata, GrantId grant_id);

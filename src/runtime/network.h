@@ -55,6 +55,9 @@ class Stream {
   // Whether the peer is known to have closed its end, even if reading is paused or unread data remains. Over TCP, that
   // can take any time. May cost a system call.
   [[nodiscard]] virtual bool is_peer_closed() const = 0;
+  // As is_peer_closed(), but false if the peer has only stopped sending. Requires that get_delivery_progress() is
+  // nullopt.
+  [[nodiscard]] virtual bool is_peer_gone() const { return is_peer_closed(); }
   // Returns nullopt if is_peer_closed() has no delay. Costs system calls.
   [[nodiscard]] virtual std::optional<DeliveryProgress> get_delivery_progress() const { return std::nullopt; }
   // Sends a fragment of `next_bytes` ahead of the next write, which must extend them, so that TCP has something to

@@ -59,6 +59,7 @@ class TlsStream final : public Stream, private StreamHandler {
     return plaintext_output_.size() + transport_->get_pending_write_bytes();
   }
   [[nodiscard]] bool is_peer_closed() const override { return close_status_ || transport_->is_peer_closed(); }
+  [[nodiscard]] bool is_peer_gone() const override { return transport_->is_peer_gone(); }
   [[nodiscard]] std::optional<DeliveryProgress> get_delivery_progress() const override {
     return transport_->get_delivery_progress();
   }

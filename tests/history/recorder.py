@@ -210,7 +210,9 @@ def run_workload(client: RecordingClient, uri: str, workload: Workload, stop_req
             stop_requested.wait(RECONNECT_DELAY_S)
 
 
-def record_until_sigterm(uris: list[str], output: BinaryIO, workload_name: str, layout: Sequence[int]) -> None:
+def record_until_sigterm(
+    uris: list[str], output: BinaryIO, workload_name: str, layout: Sequence[int], has_sole_writer: bool
+) -> None:
     stop_requested = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_requested.set())
     start_time_s = time.monotonic()
@@ -219,7 +221,6 @@ def record_until_sigterm(uris: list[str], output: BinaryIO, workload_name: str, 
         for index, uri in enumerate(uris):
             for role in ROLES:
                 client = RecordingClient(uri, f"gateway-{index}/{role}", output, layout)
-                has_sole_writer = workload_name == "disjoint"
                 if has_sole_writer and role != "reader" and (index, role) != (0, "writer-0"):
                     continue
                 workload = WORKLOADS[workload_name](client.get_sector_count(), role == "reader", start_time_s)
@@ -233,13 +234,14 @@ def main() -> None:
     parser.add_argument("history", type=Path, help="the file to append to")
     parser.add_argument("uris", nargs="+", help="the volume's NBD URI on each gateway")
     parser.add_argument("--scan", action="store_true", help="only read the whole volume once through each gateway")
-    parser.add_argument("--workload", choices=WORKLOADS, default="mixed", help="'disjoint' has only one writer")
+    parser.add_argument("--workload", choices=WORKLOADS, default="mixed")
+    parser.add_argument("--sole-writer", action="store_true", help="only one connection, to the first URI, writes")
     parser.add_argument("--unaligned", action="store_true", help="required for all recordings of a volume, or for none")
     arguments = parser.parse_args()
     layout = UNALIGNED_LAYOUT if arguments.unaligned else ALIGNED_LAYOUT
     with arguments.history.open("ab", buffering=0) as output:
         if not arguments.scan:
-            record_until_sigterm(arguments.uris, output, arguments.workload, layout)
+            record_until_sigterm(arguments.uris, output, arguments.workload, layout, arguments.sole_writer)
         elif any(RecordingClient(uri, "scan", output, layout).read_volume() for uri in arguments.uris):
             parser.exit(1, f"a read failed; see the field 'error' in {arguments.history}\n")
 

@@ -23,6 +23,7 @@ from harness.cli import CommandError
 from harness.endpoints import issue_tls_credential
 from harness.fleet import Fleet, copy_directory, run_fleet
 from harness.waiting import wait_until
+from history.checks import read_records
 from history.host_schedule import GATEWAYS, NBD_PORT, PAUSED_GATEWAY, Schedule, Topology, run_recorder, run_thread
 from history.recorder import ALIGNED_LAYOUT, UNALIGNED_LAYOUT, VHOST_SCHEME, RecordingClient
 from history.schedule import FIRST_SEED, log_progress, requires_root
@@ -35,9 +36,12 @@ WORKLOAD_NAMES = {
     "aged": "uniform",
     "sectors": "sectors",
     "unaligned": "sectors",
-    "guest": "disjoint",
+    "guest": "sectors",
+    "sole-guest": "sectors",
     "growing": "uniform",
 }
+# By gateway: the volumes that it serves over vhost-user. Several guests and NBD clients write the blocks of "guest".
+GUEST_VOLUME_NAMES = {GATEWAYS[0]: ["guest", "sole-guest"], PAUSED_GATEWAY: ["closing"]}
 DEFRAGMENTATION_DELAY_S = 30
 MAX_CHANGING_VOLUME_COUNT = 12
 CRASH_FAULTS = ["kill_servers_repeatedly", "tear_writes_in_power_loss", "power_cycle_site"]
@@ -79,7 +83,7 @@ TOPOLOGIES = {
         3, 1, [3], [*CRASH_FAULTS, "erase_disk"], disk_mib=48, is_sold_out=True, has_log_devices=True
     ),
     "sectors": StoreTopology(4, 1, [3], CLIENT_FAULTS, volume_names=("sectors", "unaligned")),
-    "guest": StoreTopology(4, 1, [3], CLIENT_FAULTS, volume_names=("guest",)),
+    "guest": StoreTopology(4, 1, [3], CLIENT_FAULTS, volume_names=("guest", "sole-guest")),
     "hosts": StoreTopology(5, 2, [3], HOST_FAULTS, volume_names=("sectors",), has_changing_volumes=True),
 }
 
@@ -141,9 +145,13 @@ class StoreSchedule(Schedule):
             self.fleet.cli.run("volume", "create", f"{self.pool_name}/{name}", f"--size={size_mib}MiB")
         if "guest" in sizes_mib:
             exports = {row["name"]: row["export"] for row in self.fleet.cli.run_json("volume", "list")}
-            for gateway_name, volume_name in {GATEWAYS[0]: "guest", PAUSED_GATEWAY: "closing"}.items():
-                (export,) = (export for export in exports.values() if f"/{volume_name}/" in export)
-                self.fleet.nodes[gateway_name].flags["vhost_user"] = f"{export}={self.get_vhost_path(volume_name)}"
+            for gateway_name, volume_names in GUEST_VOLUME_NAMES.items():
+                self.fleet.nodes[gateway_name].flags["vhost_user"] = [
+                    f"{export}={self.get_vhost_path(name)}"
+                    for name in volume_names
+                    for export in exports.values()
+                    if f"/{name}/" in export
+                ]
                 self.fleet.restart_processes(gateway_name)
         if self.topology.is_sold_out:
             with self.open_client("aged") as client:
@@ -176,9 +184,10 @@ class StoreSchedule(Schedule):
     def start_loads(self, loads: ExitStack) -> None:
         for name in self.topology.volume_names:
             uris = self.list_uris(f"{self.pool_name}/{name}")
-            if name == "guest":
+            if name in GUEST_VOLUME_NAMES[GATEWAYS[0]]:
                 uris[0] = f"{VHOST_SCHEME}{self.get_vhost_path(name)}"
             flags = [f"--workload={WORKLOAD_NAMES[name]}", *["--unaligned"] * (name == "unaligned")]
+            flags += ["--sole-writer"] * (name == "sole-guest")
             loads.enter_context(run_recorder(self.get_history_path(self.pool_name, name), *uris, *flags))
         loads.enter_context(run_thread(self.poll_grants))
         if not self.topology.is_upgraded:
@@ -227,7 +236,7 @@ class StoreSchedule(Schedule):
         def probe_volume(name: str) -> None:
             with self.open_client(name) as client, self.open_client(name, GATEWAYS[1]) as tls_client:
                 errors = tls_client.read_volume(SECTORS_PER_MIB) | client.read_volume()
-                if expects_writes and name != "guest":
+                if expects_writes and name != "sole-guest":
                     sectors = range(client.get_sector_count())[::1000][:200]
                     errors |= client.complete_requests([Request("write", range(first, first + 1)) for first in sectors])
                 if errors:
@@ -239,6 +248,10 @@ class StoreSchedule(Schedule):
     def check_histories(self) -> None:
         """No fault damages a completed write, so no server may find corruption, even if it repairs it."""
         super().check_histories()
+        if "sole-guest" in self.topology.volume_names:
+            records = read_records(self.get_history_path(self.pool_name, "sole-guest"))
+            failed_writes = [record for record in records if record["kind"] == "indeterminate_write"]
+            self.failures += [f"a write of the only writer has failed: {record}" for record in failed_writes[:3]]
         for name in self.fleet.nodes:
             lines = re.findall(
                 ".*(?:corrupt|restored block|restored the index).*", self.fleet.get_log_path(name).read_text()

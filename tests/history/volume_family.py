@@ -25,7 +25,7 @@ from harness.waiting import wait_until
 from history.host_schedule import GATEWAYS, Schedule, run_thread
 from history.recorder import VHOST_SCHEME, RecordingClient
 from history.schedule import log_progress
-from history.workload import SECTORS_PER_MIB, Request, ScatteredWorkload, remove_overlapping_writes
+from history.workload import SECTORS_PER_MIB, Request, ScatteredWorkload
 
 ROOT_MIB = 2
 MAX_VOLUME_COUNT = 5
@@ -332,13 +332,12 @@ class VolumeFamily:
             self._deletions[volume] = not error
 
     def run_guest(self, volume: Volume) -> None:
-        """The gateway resends the writes of a guest, so that no other client may write meanwhile."""
         gateway = self._fleet.nodes[GATEWAYS[1]]
         path = self._fleet.directory / f"{next(self._names)}.sock"
         flags = [volume.name, f"--vhost-user={path}", f"--state-dir={gateway.flags['state_dir']}"]
         self._run_command("volume", "attach", *flags)
         workload = ScatteredWorkload(ROOT_MIB * SECTORS_PER_MIB, is_read_only=False, start_time_s=0)
-        batches = [remove_overlapping_writes(workload.draw_batch()) for _ in range(60)]
+        batches = [workload.draw_batch() for _ in range(60)]
         volume.append_records(record_requests(f"{VHOST_SCHEME}{path}", batches)[0])
         self._run_command("volume", "detach", *flags, final="no volume is attached")
 

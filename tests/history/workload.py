@@ -43,17 +43,6 @@ def _draw_block_part(sector: int) -> range:
     return range(*sorted(random.sample(range(first, first + SECTORS_PER_BLOCK + 1), 2)))
 
 
-def remove_overlapping_writes(batch: list[Request]) -> list[Request]:
-    requests, written_sectors = [], set()
-    for request in batch:
-        if request.command in READ_COMMANDS:
-            requests.append(request)
-        elif written_sectors.isdisjoint(request.sectors):
-            requests.append(request)
-            written_sectors.update(request.sectors)
-    return requests
-
-
 @dataclass(frozen=True)
 class Workload:
     sector_count: int
@@ -121,14 +110,6 @@ class SectorWorkload(Workload):
 
 
 @dataclass(frozen=True)
-class DisjointWorkload(SectorWorkload):
-    """As a file system does, never sends concurrent writes to one sector."""
-
-    def draw_batch(self) -> list[Request]:
-        return remove_overlapping_writes(super().draw_batch())
-
-
-@dataclass(frozen=True)
 class UniformWorkload(Workload):
     """Ages the disks with writes of 4 to 256 KiB over the whole volume. Rare trims keep them full."""
 
@@ -163,4 +144,4 @@ class ScatteredWorkload(Workload):
         return requests
 
 
-WORKLOADS = {"mixed": Workload, "sectors": SectorWorkload, "disjoint": DisjointWorkload, "uniform": UniformWorkload}
+WORKLOADS = {"mixed": Workload, "sectors": SectorWorkload, "uniform": UniformWorkload}

@@ -56,12 +56,9 @@ else()
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks
                 late_volumes declarations old_disks restored_hosts full_disks log_devices mistaken_removals connections
-                snapshots clones exclusive encryption sector_writes)
+                snapshots clones exclusive encryption sector_writes guests)
     add_test(NAME focused_simulation_${focus} COMMAND fedpool_simulate --seed-count 20 --focus ${focus})
   endforeach()
-  add_test(NAME known_issue_two_copies_after_restarts
-           COMMAND fedpool_simulate --focus removals --first-seed 910129731 --seed-count 1 --expected-failure 910129731
-                   "unreadable with a majority")
   add_planted_bug_test(
     none ""
     acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery
@@ -88,7 +85,10 @@ else()
   add_planted_bug_test(
     connections "not linearizable"
     nbd.skip_probe nbd.ignore_close nbd.ignore_later_read nbd.ignore_later_write nbd.overtake_closed_connection
-    nbd.no_grace_period nbd.endless_grace_period)
+    nbd.no_grace_period nbd.endless_grace_period nbd.complete_abandoned_write)
+  add_planted_bug_test(guests "not linearizable" writer.repeat_without_check writer.ignore_migration
+                       writer.register_once)
+  add_planted_bug_test(guests "sole writer" writer.suspect_every_owner)
   set(SNAPSHOT_BUGS
       commit_unanswered_link cut_at_control_write cut_shard_by_shard drop_seals_before_history handover_ignores_queue
       keep_preserved_blocks merge_overwrites_entry preserve_for_hidden_cut preserve_no_rewrite preserve_only_rewrites preserve_zeros_as_hole

@@ -47,9 +47,11 @@ DEFAULT_GATEWAY_FLAGS: Flags = {"serial_poll": 0}
 
 
 def format_flags(flags: Flags) -> list[str]:
+    """A list of values repeats its flag."""
     return [
         f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
-        for name, value in flags.items()
+        for name, values in flags.items()
+        for value in (values if isinstance(values, list) else [values])
         if value is not None
     ]
 

@@ -33,6 +33,9 @@ class EpochController {
   // Requires an admission. While the result exists, no timeout of this gateway or another ends the epoch.
   [[nodiscard]] ScopedIncrement extend_epoch();
 
+  // See Ownership::registers_writers(). Affects the later epochs.
+  void record_unregistered_writer() { state_.has_unregistered_writer = true; }
+
   Settlement& get_settlement() { return settlement_; }
   [[nodiscard]] VolumeId get_volume_id() const { return state_.volume_id; }
   [[nodiscard]] WriterClaim* get_claim() const { return state_.claim; }

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "client/exclusive/writer_claim.h"
+#include "client/quorum/quorum_write.h"
 #include "replication/epoch.h"
 #include "replication/member_calls.h"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kHandoverWait = 50ms;
 // A member that answers no ping for this long, beyond its overload, is absent and not slow.
 constexpr Duration kSilentMemberTimeout = 200ms;
+constexpr Duration kRecordPollInterval = 20ms;
 
 // Returns the member's answer, and records its progress.
 template <typename Request>
@@ -55,6 +57,7 @@ proto::FenceRequest make_fence_request(const Ownership& ownership) {
   request.set_owner_id(state.owner_id);
   request.set_gateway_id(state.gateway.gateway_id);
   request.set_read_only_members(ownership.get_route().get_relocations().read_only.to_ulong());
+  request.set_registers_writers(ownership.registers_writers());
   *request.mutable_resumptions() = state.resumptions;
   if (state.claim != nullptr) *request.mutable_writer() = state.claim->get_record();
   return request;
@@ -227,6 +230,45 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   if (lacks_space())
     co_return absl::ResourceExhaustedError(fmt::format("{} members have no space for the seal", full.count()));
   co_return absl::UnavailableError(fmt::format("only {} members stored the seal", sealed.count()));
+}
+
+Task<Status> store_last_writer(Ownership& ownership, const replication::LastWriter& record, TimePoint deadline) {
+  Runtime& runtime = ownership.get_runtime();
+  const ShardRoute& route = ownership.get_route();
+  ShardLocator& locator = ownership.get_state().locator;
+  const TimePoint start_time = runtime.get_time();
+  proto::SealRequest request = make_seal_request(ownership, {});
+  *request.mutable_commit_state() = replication::make_last_writer_message(record);
+  MemberSet stored;
+  MemberSet failed;
+  MemberSet full;
+  Ownership::Wakeup changed(ownership);
+  replication::MemberCalls calls(runtime, {}, [&](size_t index) -> Task<> {
+    const Status status = (co_await call_member(ownership, index, request)).status();
+    stored[index] = status.ok();
+    failed[index] = !status.ok();
+    full[index] = absl::IsResourceExhausted(status);
+    if (absl::IsNotFound(status)) ownership.record_deletion(index);
+    if (absl::IsFailedPrecondition(status)) ownership.end_epoch();
+    changed.notify_all();
+  });
+  for (TimePoint retry_time = start_time; !route.is_write_quorum(stored); co_await changed.wait_until(retry_time)) {
+    if (ownership.has_ended()) co_return make_epoch_ended_error();
+    if (route.has_timed_out(deadline, /*needs_write_quorum=*/true)) {
+      if (!route.is_write_quorum(stored | full)) co_return make_write_quorum_error(route);
+      co_return absl::ResourceExhaustedError(fmt::format("{} members of shard {} have no free metadata space",
+                                                         full.count(), route.get_config().shard_index()));
+    }
+    const TimePoint now = runtime.get_time();
+    if (now < retry_time) continue;
+    if (now > start_time) {
+      for (const size_t index : MemberIndices(calls.get_pending())) route.get_channel(index).maybe_ping();
+      if (locator.is_stalled(now - start_time)) locator.handle_stalled_write(failed, now - start_time);
+    }
+    retry_time = now + std::clamp(now - start_time, kRecordPollInterval, kTimeoutPollInterval);
+    calls.start_calls(route.get_all() & ~route.get_former_members() & ~stored);
+  }
+  co_return absl::OkStatus();
 }
 
 Task<> inform_members(Ownership& ownership) {

@@ -31,6 +31,9 @@ Task<bool> send_commit_state(Ownership& ownership, size_t member_index);
 Task<Status> seal_members(Ownership& ownership, const replication::CommitState& commit_state,
                           uint64_t first_released_block = 0);
 
+// Stores `record` durably on a write quorum. Fails as a QuorumWrite with `deadline`.
+Task<Status> store_last_writer(Ownership& ownership, const replication::LastWriter& record, TimePoint deadline);
+
 // Stores the owner's commit state on each uninformed member that replies, until the epoch ends.
 Task<> inform_members(Ownership& ownership);
 

@@ -132,6 +132,14 @@ void Ownership::skip_to_kind(replication::EntryKind kind) {
   if (uncommitted_writes_.empty()) advance_watermark();
 }
 
+Version Ownership::choose_record_version(Version previous) {
+  if (previous >= Version{epoch_, last_sequence_}) {
+    skip_version();
+    if (uncommitted_writes_.empty()) advance_watermark();
+  }
+  return {epoch_, last_sequence_};
+}
+
 void Ownership::hold_watermark(UncommittedWrite& hold) {
   hold = uncommitted_writes_.back();
   hold.is_hold = hold.is_readable = true;

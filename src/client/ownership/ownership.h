@@ -37,6 +37,7 @@ struct OwnerState {
   // The versions above the watermark that this owner has committed in epochs in which a member was full. They need no
   // rewrite, for which the members may lack the space. Sorted and disjoint.
   std::vector<VersionRange> committed_versions;
+  bool has_unregistered_writer = false;  // A write has arrived while the version gate was closed.
 };
 
 class Ownership;
@@ -82,6 +83,8 @@ class Ownership : private RouteListener {
   [[nodiscard]] HedgePolicy& get_hedge_policy() const { return state_.locator.get_pool().hedge_policy; }
   [[nodiscard]] const ShardRoute& get_route() const { return *route_; }
   [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
+  // As its fence has told the members. Otherwise no write of the epoch needs a LastWriter, and none may rely on one.
+  [[nodiscard]] bool registers_writers() const { return registers_writers_; }
   // The watermark is left to the sender.
   [[nodiscard]] replication::RequestHeader make_header(replication::FrameType type) const;
   // Returns the watermark that the member may be sent, which is zero while it is uninformed.
@@ -158,6 +161,9 @@ class Ownership : private RouteListener {
   void skip_to_kind(replication::EntryKind kind);
   // Returns a version that no write will have.
   Version skip_version() { return {epoch_, ++last_sequence_}; }
+  // Returns a version that no earlier write exceeds, and that every later write does. It is a new one unless it is
+  // above `previous`.
+  Version choose_record_version(Version previous);
   // Keeps the watermark below the write that has just started. The caller must either release it or end the epoch.
   void hold_watermark(UncommittedWrite& hold);
   void release_watermark(UncommittedWrite& hold);
@@ -198,6 +204,7 @@ class Ownership : private RouteListener {
   MemberSet uninformed_members_ = route_->get_all();
   MemberSet deleting_members_;
   MemberSet members_without_snapshot_space_;
+  bool registers_writers_ = !state_.has_unregistered_writer || state_.gateway.endpoint.is_version_gate_open();
   bool has_ended_ = false;
   bool is_settled_ = false;
   bool is_tail_held_ = false;

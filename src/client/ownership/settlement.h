@@ -12,8 +12,9 @@ struct SentWrite : ListHook {
   BlockRange blocks;
   Buffer data;  // Empty for zeros.
   Version version;
-  // Another owner has stored different contents above `version`. That owner may have returned this write from a read
-  // before, so sending it again under a new version could make it take effect twice.
+  uint64_t writer_id = replication::LastWriter::kShared;  // Unless the writer was registered for `version`.
+  // Another writer may have stored different contents above `version`. Its owner may have returned this write from a
+  // read before, so sending it again under a new version could make it take effect twice.
   bool has_conflict = false;
 };
 
@@ -53,6 +54,9 @@ class Settlement {
   Task<Status> settle_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite, TimePoint stop_time);
   Task<Status> settle_unreadable_range(const OwnershipPtr& ownership, BlockRange blocks, bool should_rewrite,
                                        TimePoint stop_time);
+  [[nodiscard]] bool may_have_other_writer(const SentWrite& write) const {
+    return !last_writer_.is_sole_writer(write.writer_id, write.version);
+  }
   [[nodiscard]] bool is_overwritten_by_other_owner(const SentWrite& write, const Extent& extent) const;
   [[nodiscard]] bool may_conflict(const Extent& extent) const;
   void mark_conflicts(const BlockContents& contents, const replication::CommitState& commit_state);
@@ -62,6 +66,7 @@ class Settlement {
   std::vector<BlockRange> deferred_ranges_;
   std::vector<BlockRange> stored_ranges_;
   SettlementPlan plan_;
+  replication::LastWriter last_writer_;  // As of the fence.
   bool has_control_block_ = false;
   ExtentList held_tail_;
   std::set<uint64_t> own_epochs_;  // Since the oldest tracked write.

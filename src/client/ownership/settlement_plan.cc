@@ -199,9 +199,11 @@ SettlementPlan plan_settlement(const SettlementInput& input) {
       if (is_complete) plan.void_ranges.push_back(extent.blocks);
       continue;
     }
-    // A complete fence needs no seal, so a version that a write quorum keeps stays valid.
+    // A complete fence needs no seal, so a version that a write quorum keeps stays valid. A dropped member may return
+    // with a seal of that version, which no other member has stored.
     if (is_known_to_be_valid(input, extent.version) ||
-        (is_complete && quorum.is_write_quorum(extent.holders & select_lasting_holders(quorum, extent.version)))) {
+        (is_complete && !quorum.get_config().has_dropped_member() &&
+         quorum.is_write_quorum(extent.holders & select_lasting_holders(quorum, extent.version)))) {
       continue;
     }
     const bool is_long_trim = extent.is_zero && extent.blocks.size() > store::kMaxTransferBlocks;

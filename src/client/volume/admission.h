@@ -16,6 +16,7 @@ struct VolumeRequest {
   Duration timeout;             // Of each piece, from its admission.
   bool is_large;                // Its pieces pass the BulkWindow.
   traffic::PendingRequest pending;
+  WriteRequest* write_request = nullptr;  // Set for a write of a PersistentWriter.
 };
 
 // Takes one piece of a request through the queues of its pool, and holds its share of them until it is destroyed:

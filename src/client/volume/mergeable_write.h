@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "client/ownership/settlement.h"
+#include "client/writer/persistent_writer.h"
 
 namespace fedpool::client {
 
@@ -9,9 +10,9 @@ namespace fedpool::client {
 // That attempt then counts as its own: if it fails, the write is repeated under the rules for one that may be stored.
 class MergeableWrite {
  public:
-  // The references must outlive this object. `first_byte` is the offset of `data` in the block.
-  MergeableWrite(const Buffer& data, uint64_t first_byte, SentWrite& sent)
-      : data_(data), first_byte_(first_byte), sent_(sent) {}
+  // The references must outlive this object. `first_byte` is the offset of `data` in the block. `request` may be null.
+  MergeableWrite(const Buffer& data, uint64_t first_byte, SentWrite& sent, WriteRequest* request = nullptr)
+      : data_(data), first_byte_(first_byte), sent_(sent), request_(request) {}
   MergeableWrite(const MergeableWrite&) = delete;
   MergeableWrite& operator=(const MergeableWrite&) = delete;
   // As for a QuorumWrite, the end of the epoch keeps an abandoned write from taking effect after a later read.
@@ -19,7 +20,10 @@ class MergeableWrite {
     if (ownership_ && !FEDPOOL_PLANTED_BUG("merged_write_outlives_cancellation")) ownership_->end_epoch();
   }
 
-  [[nodiscard]] bool can_merge() const { return !sent_.has_conflict; }
+  [[nodiscard]] bool can_merge() const {
+    return !sent_.has_conflict && (request_ == nullptr || !request_->is_repeated());
+  }
+  [[nodiscard]] WriteRequest* get_request() const { return request_; }
   [[nodiscard]] bool may_be_stored() const { return ownership_ != nullptr; }
 
   void copy_bytes(Buffer& block) const { std::ranges::copy(data_, block.get_slice(first_byte_, data_.size()).data()); }
@@ -27,6 +31,7 @@ class MergeableWrite {
   void join_attempt(const SentWrite& attempt, OwnershipPtr ownership, Settlement& settlement) {
     sent_.data = attempt.data;
     sent_.version = attempt.version;
+    sent_.writer_id = attempt.writer_id;
     if (!sent_.is_linked()) settlement.track_write(sent_);
     ownership_ = std::move(ownership);
   }
@@ -41,6 +46,7 @@ class MergeableWrite {
   const Buffer& data_;
   uint64_t first_byte_;
   SentWrite& sent_;
+  WriteRequest* request_;
   OwnershipPtr ownership_;  // Of the last attempt that it has joined.
 };
 

@@ -46,6 +46,39 @@ bool can_send_again(const SentWrite& write, const Ownership& ownership) {
          (FEDPOOL_PLANTED_BUG("unconditional_renewal") && is_renewal);
 }
 
+// Whether `blocks`, whose stored contents are `data` or else zeros, have the bytes that `write` has for them.
+bool has_bytes_of(const ShardWrite& write, BlockRange blocks, Buffer data, uint32_t shard_index) {
+  if (data.empty()) {
+    data = Buffer::allocate_zeroed(blocks.size() * kBlockBytes);
+  } else if (write.cipher != nullptr) {
+    data = write.cipher->decrypt_blocks(shard_index, blocks.begin, data);
+  }
+  const uint64_t write_begin = write.blocks.begin * kBlockBytes + write.first_byte;
+  const uint64_t begin = std::max(write_begin, blocks.begin * kBlockBytes);
+  const uint64_t length = std::min(write_begin + write.data.size(), blocks.end * kBlockBytes) - begin;
+  return std::ranges::equal(write.data.get_slice(begin - write_begin, length),
+                            data.get_slice(begin - blocks.begin * kBlockBytes, length));
+}
+
+bool may_have_migrated(const ShardWrite& write, const Ownership& ownership) {
+  return write.request != nullptr &&
+         write.request->may_have_migrated(ownership.get_route().get_config().shard_index(),
+                                          ownership.get_state().commit_state.get_last_writer());
+}
+
+Status make_migration_error() {
+  FEDPOOL_COVER("writer.migrated_write_refused");
+  return absl::UnknownError(
+      "a guest has migrated while this one had no gateway, and may have completed the same write");
+}
+
+Status make_replacement_error(const ShardWrite& write) {
+  FEDPOOL_COVER("writer.replaced_write_refused");
+  if (write.request == nullptr)
+    return absl::AbortedError("the client has closed the connection, and another may have written the block since");
+  return absl::UnknownError("another client may have replaced an earlier attempt of the write, so it is not repeated");
+}
+
 // Appends the extents of `part` to `whole`, and replaces their data. `whole.data` is empty or covers `blocks`.
 void append_contents(BlockContents& whole, BlockRange blocks, const BlockContents& part) {
   whole.extents.insert(whole.extents.end(), part.extents.begin(), part.extents.end());
@@ -192,9 +225,12 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
   const bool is_tenant_write = !write.is_flattening && options.rollback_id == 0;
   const bool reads_blocks = write.is_partial() || write.is_flattening;
+  PersistentWriter* const persistent = write.request != nullptr ? &write.request->get_writer() : nullptr;
+  const uint64_t writer_id = get_writer_id(persistent);
+  if (!write.is_flattening && !gateway.endpoint.is_version_gate_open()) epochs_.record_unregistered_writer();
   std::optional<RangeLock> lock;
   SentWrite sent{.blocks = write.blocks, .data = write.data};
-  MergeableWrite mergeable(write.data, write.first_byte, sent);
+  MergeableWrite mergeable(write.data, write.first_byte, sent, write.request);
   MergeableWrite* const merge_offer = write.is_partial() && write.blocks.size() == 1 ? &mergeable : nullptr;
   PendingWrite pending{.origin = origin, .version = sent.version, .blocks = write.blocks};
   OwnershipPtr attempt_ownership;
@@ -230,6 +266,15 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!admission.ok()) co_return admission.status();
     std::optional<ScopedIncrement> extension;
     if (was_proof_late) extension.emplace(epochs_.extend_epoch());
+    // The source of a migration must not even register, because its destination would no longer be the only writer.
+    if (may_have_migrated(write, *admission->ownership)) co_return make_migration_error();
+    if (!write.is_flattening && needs_registration(*admission->ownership, persistent)) {
+      const Status status =
+          co_await measure_failover(options, store_registration(*admission->ownership, persistent, options.deadline));
+      if (absl::IsCancelled(status)) continue;
+      FEDPOOL_CO_RETURN_IF_ERROR(status);
+    }
+    const bool is_registered = !write.is_flattening && admission->ownership->registers_writers();
     // The settlement of a new epoch can change the rest of a block, so each attempt reads it again. The client may
     // reconnect during that read, so the checks of `origin` follow it.
     Result<Buffer> whole_blocks = Buffer();
@@ -268,6 +313,20 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       }
     }
     extension.reset();
+    const std::optional<SuspectVersions> suspects =
+        is_registered ? find_suspects(*admission->ownership, write, origin) : std::nullopt;
+    if (suspects) {
+      const Result<bool> is_replaced = co_await has_later_contents(*admission->ownership, write, *suspects, options);
+      if (should_repeat_read(is_replaced.status())) continue;
+      if (!is_replaced.ok()) co_return is_replaced.status();
+      if (*is_replaced) co_return make_replacement_error(write);
+      if (conflict_number != conflict_number_ || !origin.is_confirmed(fence_number) ||
+          !admission->ownership->has_tail_capacity()) {
+        continue;
+      }
+    }
+    if (!write.is_flattening && needs_registration(*admission->ownership, persistent)) continue;
+    if (may_have_migrated(write, *admission->ownership)) co_return make_migration_error();
     if (origin.is_superseded(conflict_number)) co_return absl::AbortedError("the client has connected again");
     if (origin.is_disconnected_after_fence(gateway.fence_count)) {
       co_await origin.wait_for_final_input();
@@ -292,7 +351,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     FEDPOOL_CHECK(lock->is_granted() && (sent.data.empty() || sent.data.size() == sent.blocks.size() * kBlockBytes),
                   "the write of [{}, {}) with size={} lacks its lock or whole blocks", sent.blocks.begin,
                   sent.blocks.end, sent.data.size());
-    const RangeLock::MergeableWrites merged_writes = lock->list_mergeable_writes();
+    const RangeLock::MergeableWrites merged_writes =
+        suspects ? RangeLock::MergeableWrites() : lock->list_mergeable_writes();
     for (const MergeableWrite* merged : merged_writes) merged->copy_bytes(sent.data);
     if (write.cipher != nullptr)
       sent.data = write.cipher->encrypt_blocks(get_shard_index(), sent.blocks.begin,
@@ -303,8 +363,16 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
       attempt_ownership->skip_to_kind(sent.data.empty() ? EntryKind::kZeros : EntryKind::kData);
     sent.version = attempt.emplace(*attempt_ownership, sent.blocks, sent.data, options).get_version();
     sent.has_conflict = false;
-    for (MergeableWrite* merged : merged_writes)
+    sent.writer_id = is_registered ? writer_id : replication::LastWriter::kShared;
+    const Version sole_after = is_registered ? writers_.record_attempt(writer_id, origin, sent.version) : Version{};
+    const auto record_attempt = [&](WriteRequest* request) {
+      if (is_registered && request != nullptr) request->record_attempt(get_shard_index(), sent.version, sole_after);
+    };
+    record_attempt(write.request);
+    for (MergeableWrite* merged : merged_writes) {
       merged->join_attempt(sent, attempt_ownership, epochs_.get_settlement());
+      record_attempt(merged->get_request());
+    }
     if (is_tenant_write) attempt->mark_tenant_write();
     const bool is_exclusive =
         is_tenant_write && epochs_.get_claim() != nullptr && epochs_.get_claim()->get_record().has_holder();
@@ -334,7 +402,68 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   }
 }
 
-Task<Status> ShardSession::write_zeroes(BlockRange blocks, RequestOptions options, const RequestOrigin& origin) {
+uint64_t ShardSession::get_writer_id(const PersistentWriter* writer) const {
+  return writer != nullptr ? writer->get_id() : writers_.get_gateway_writer_id();
+}
+
+bool ShardSession::needs_registration(const Ownership& ownership, const PersistentWriter* writer) {
+  const bool is_gate_open = locator_.get_pool().gateway.endpoint.is_version_gate_open();
+  if (!ownership.registers_writers() || !is_gate_open) return ownership.registers_writers() != is_gate_open;
+  writers_.observe_epoch(ownership);
+  return !writers_.is_registered(ownership, get_writer_id(writer)) ||
+         (writer != nullptr && !writer->is_registered(get_shard_index()));
+}
+
+Task<Status> ShardSession::store_registration(Ownership& ownership, PersistentWriter* writer, TimePoint deadline) {
+  if (!ownership.registers_writers() || !locator_.get_pool().gateway.endpoint.is_version_gate_open())
+    ownership.end_epoch();
+  const ScopedIncrement sent_write = count_sent_write();
+  Status status = co_await writers_.register_writer(ownership, get_writer_id(writer), writer, deadline);
+  if (absl::IsDeadlineExceeded(status)) progress_.timeout_time = ownership.get_runtime().get_time();
+  co_return status;
+}
+
+Task<Status> ShardSession::register_writer(PersistentWriter& writer, TimePoint deadline) {
+  if (!is_write_quorum_reachable()) co_return make_write_quorum_error(*locator_.get_route());
+  const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline, /*is_write=*/true);
+  if (!admission.ok()) co_return admission.status();
+  if (!needs_registration(*admission->ownership, &writer)) co_return absl::OkStatus();
+  co_return co_await store_registration(*admission->ownership, &writer, deadline);
+}
+
+std::optional<SuspectVersions> ShardSession::find_suspects(const Ownership& ownership, const ShardWrite& write,
+                                                           const RequestOrigin& origin) {
+  if (write.request == nullptr) return writers_.find_later_writes(origin, conflict_number_);
+  if (!write.request->is_repeated()) return std::nullopt;
+  const std::optional<Version> floor =
+      write.request->find_conflict_floor(get_shard_index(), ownership.get_state().commit_state.get_last_writer());
+  return floor ? std::optional(SuspectVersions{*floor}) : std::nullopt;
+}
+
+Task<Result<bool>> ShardSession::has_later_contents(Ownership& ownership, const ShardWrite& write,
+                                                    SuspectVersions suspects, const RequestOptions& options) {
+  FEDPOOL_COVER("writer.contents_compared");
+  for (BlockRange rest = write.blocks; !rest.empty();) {
+    const Result<BlockContents> versions =
+        co_await read_in_epoch(ownership, rest, QuorumRead::Mode::kVersionsOnly, options);
+    if (absl::IsDataLoss(versions.status())) co_return true;
+    if (!versions.ok()) co_return versions.status();
+    rest.begin = versions->get_blocks().end;
+    for (const Extent& extent : versions->extents) {
+      if (!suspects.contains(extent.version) || (extent.is_zero && write.data.empty())) continue;
+      if (write.data.empty()) co_return true;
+      const Result<BlockContents> contents =
+          co_await read_in_epoch(ownership, extent.blocks, QuorumRead::Mode::kData, options);
+      if (absl::IsDataLoss(contents.status())) co_return true;
+      if (!contents.ok()) co_return contents.status();
+      if (!has_bytes_of(write, extent.blocks, contents->data, get_shard_index())) co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<Status> ShardSession::write_zeroes(BlockRange blocks, RequestOptions options, const RequestOrigin& origin,
+                                        WriteRequest* request) {
   const Runtime& runtime = locator_.get_pool().gateway.runtime;
   const Duration timeout = options.deadline - runtime.get_time();
   const uint64_t max_undivided_blocks = FEDPOOL_TEST_SWITCH("small_history_batches") ? 3 : store::kMaxTransferBlocks;
@@ -344,11 +473,11 @@ Task<Status> ShardSession::write_zeroes(BlockRange blocks, RequestOptions option
     FEDPOOL_CO_RETURN_IF_ERROR(prefix.status());
     if (*prefix == blocks) break;
     FEDPOOL_COVER("snapshot.trim_divided");
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_blocks({*prefix}, options, origin));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_blocks({.blocks = *prefix, .request = request}, options, origin));
     blocks.begin = prefix->end;
     options.deadline = std::max(options.deadline, runtime.get_time() + timeout);
   }
-  co_return co_await write_blocks({blocks}, options, origin);
+  co_return co_await write_blocks({.blocks = blocks, .request = request}, options, origin);
 }
 
 Task<Result<BlockRange>> ShardSession::find_trim_prefix(BlockRange blocks, TimePoint deadline) {
@@ -473,14 +602,21 @@ Task<Status> ShardSession::wait_for_tail_capacity(Ownership& ownership, RequestO
                                                      ownership.get_route().get_config().shard_index()));
 }
 
-Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions options) {
+Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions options, PersistentWriter* writer) {
   const auto is_overlapping = [&](const RangeLock& lock) { return lock.get_blocks().overlaps(blocks); };
   if (!is_write_quorum_reachable() || std::ranges::any_of(write_locks_, is_overlapping)) co_return false;
   const Result<EpochController::Admission> admission = co_await epochs_.admit_request(options.deadline);
   if (!admission.ok()) co_return admission.status();
   if (epochs_.get_claim() != nullptr && !epochs_.get_claim()->get_rollback_gate().check_request(0).ok())
     co_return false;
-  co_return co_await probe_unwritten_blocks(*admission->ownership, blocks, options);
+  const Result<bool> is_unwritten = co_await probe_unwritten_blocks(*admission->ownership, blocks, options);
+  if (!is_unwritten.value_or(false) || !locator_.get_pool().gateway.endpoint.is_version_gate_open())
+    co_return is_unwritten;
+  // No version changes, so only the record can stop the earlier write of an abandoned connection.
+  if (needs_registration(*admission->ownership, writer))
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await store_registration(*admission->ownership, writer, options.deadline));
+  writers_.record_skipped_zeroing();
+  co_return true;
 }
 
 absl::InlinedVector<BlockRange, 2> ShardWrite::list_edges() const {

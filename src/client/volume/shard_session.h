@@ -7,6 +7,7 @@
 #include "client/volume/range_lock.h"
 #include "client/volume/recent_writers.h"
 #include "client/volume/write_throttle.h"
+#include "client/writer/writer_registry.h"
 #include "encryption/block_cipher.h"
 #include "runtime/mutex.h"
 
@@ -26,6 +27,7 @@ struct ShardWrite {
   // changes no contents, and so needs no claim.
   bool is_flattening = false;
   const encryption::BlockCipher* cipher = nullptr;  // If set, `data` is plaintext, and the stored blocks are not.
+  WriteRequest* request = nullptr;                  // Set for a write of a PersistentWriter.
 
   [[nodiscard]] bool is_partial() const { return !data.empty() && data.size() != blocks.size() * kBlockBytes; }
   // Returns the blocks that a partial write must read.
@@ -46,9 +48,13 @@ class ShardSession {
   Task<Result<BlockContents>> read_blocks(BlockRange blocks, QuorumRead::Mode mode, RequestOptions options);
   Task<Status> write_blocks(ShardWrite write, RequestOptions options, const RequestOrigin& origin);
   // As write_blocks() without data. Divides a range whose former contents a snapshot needs.
-  Task<Status> write_zeroes(BlockRange blocks, RequestOptions options, const RequestOrigin& origin);
+  Task<Status> write_zeroes(BlockRange blocks, RequestOptions options, const RequestOrigin& origin,
+                            WriteRequest* request = nullptr);
+  // Registers a writer ahead of its writes.
+  Task<Status> register_writer(PersistentWriter& writer, TimePoint deadline);
   // If true, `blocks` had never been written at an instant during the call. False may also mean that this is unknown.
-  Task<Result<bool>> is_unwritten(BlockRange blocks, RequestOptions options);
+  // A result of true counts as a zeroing by `writer`, which is null for the gateway's other writers.
+  Task<Result<bool>> is_unwritten(BlockRange blocks, RequestOptions options, PersistentWriter* writer = nullptr);
   // Fences the shard unless an epoch is open.
   Task<Status> open_epoch(TimePoint deadline);
   // Requires that other origins are confirmed anew before they write `blocks`. write_blocks() calls it.
@@ -97,6 +103,17 @@ class ShardSession {
   // Returns the data of a write with is_flattening.
   Task<Result<Buffer>> verify_inherited_blocks(Ownership& ownership, const ShardWrite& write,
                                                const RequestOptions& options);
+  // Returns whether the bytes of `write` differ from a block that has one of the versions `suspects`, or that is lost.
+  Task<Result<bool>> has_later_contents(Ownership& ownership, const ShardWrite& write, SuspectVersions suspects,
+                                        const RequestOptions& options);
+  // Returns what another client may have written since an earlier attempt of `write`, or since the end of `origin`.
+  std::optional<SuspectVersions> find_suspects(const Ownership& ownership, const ShardWrite& write,
+                                               const RequestOrigin& origin);
+  // In these three, `writer` is as for is_unwritten().
+  [[nodiscard]] uint64_t get_writer_id(const PersistentWriter* writer) const;
+  [[nodiscard]] bool needs_registration(const Ownership& ownership, const PersistentWriter* writer);
+  // Fails with kCancelled if a new epoch is needed, or as a write.
+  Task<Status> store_registration(Ownership& ownership, PersistentWriter* writer, TimePoint deadline);
   Task<Status> decide_deferred_blocks(Ownership& ownership, TimePoint deadline);
   Task<Result<BlockRange>> find_trim_prefix(BlockRange blocks, TimePoint deadline);
   // For the writes of `blocks` that precede a connection: invalidates the running checks of their origins, and returns
@@ -132,6 +149,7 @@ class ShardSession {
   RangeLock::Queue write_locks_;
   IntrusiveList<PendingWrite> pending_writes_;
   EpochController epochs_;
+  WriterRegistry writers_{locator_.get_pool().gateway};
   uint64_t numbered_epoch_ = 0;
   uint64_t fence_number_ = 0;     // Of numbered_epoch_.
   uint64_t conflict_number_ = 0;  // The gateway's fence_count after the last conflict in recent_writers_.

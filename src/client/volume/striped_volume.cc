@@ -9,6 +9,7 @@
 #include "base/byte_queue.h"
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "client/writer/persistent_writer.h"
 #include "replication/shaped_store.h"
 #include "runtime/parallel.h"
 #include "runtime/scoped_increment.h"
@@ -20,6 +21,7 @@ constexpr size_t kMaxConcurrentPieces = 64;
 // Larger requests pass the BulkWindow.
 constexpr uint64_t kMaxUnpacedBytes = 64 * kKiB;
 constexpr uint64_t kMaxAllocationStripes = 65536;
+constexpr Duration kRegistrationInterval = 2s;
 
 BlockRange get_covering_blocks(uint64_t offset, uint64_t length) {
   return {offset / kBlockBytes, divide_rounding_up(offset + length, kBlockBytes)};
@@ -135,6 +137,9 @@ Task<Status> StripedVolume::read_piece(VolumeRequest& request, Piece piece, Buff
 
 Task<Status> StripedVolume::write_piece(VolumeRequest& request, uint32_t shard_index, ShardWrite write,
                                         double io_units) {
+  WriteRequest* const write_request = write.request = request.write_request;
+  const BlockRange blocks = write.blocks;
+  if (write_request != nullptr && write_request->has_piece(shard_index, blocks)) co_return absl::OkStatus();
   Admission admission(request, shard_index, io_units);
   while (std::optional<Task<>> wait = admission.advance_stage()) co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(admission.get_status());
@@ -142,11 +147,12 @@ Task<Status> StripedVolume::write_piece(VolumeRequest& request, uint32_t shard_i
   ShardSession& session = admission.get_session();
   FEDPOOL_CHECK(!lacks_cipher(), "volume_id={} is written without its key", to_number(volume_id_));
   write.cipher = get_cipher();
-  Task<Status> operation = write.data.empty()
-                               ? session.write_zeroes(write.blocks, admission.get_options(), *request.origin)
-                               : session.write_blocks(std::move(write), admission.get_options(), *request.origin);
+  Task<Status> operation =
+      write.data.empty() ? session.write_zeroes(write.blocks, admission.get_options(), *request.origin, write_request)
+                         : session.write_blocks(std::move(write), admission.get_options(), *request.origin);
   Status status = co_await operation;
   if (status.ok()) pool_->get_write_outage_time().reset();
+  if (status.ok() && write_request != nullptr) write_request->record_piece(shard_index, blocks);
   co_return status;
 }
 
@@ -204,8 +210,37 @@ Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint 
   });
 }
 
-Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOrigin& origin) {
-  if (std::optional<Task<>> wait = traffic_.throttle_request(data.size())) co_await *wait;
+Task<Status> StripedVolume::write_part(WriteRequest& request, uint64_t offset, uint64_t length, Buffer data,
+                                       const RequestOrigin& origin) {
+  request.start_part(offset);
+  return data.empty() ? zero_bytes(offset, length, origin, &request)
+                      : write_bytes(offset, std::move(data), origin, &request);
+}
+
+Task<> StripedVolume::register_writer(PersistentWriter& writer) {
+  Runtime& runtime = pool_->get_runtime();
+  for (uint64_t registered_bytes = 0;; co_await sleep_until(runtime, runtime.get_next_tick(kRegistrationInterval))) {
+    const uint64_t size_bytes = get_size_bytes();
+    if (size_bytes == registered_bytes || is_map_lost_ || !pool_->get_endpoint().is_version_gate_open()) continue;
+    const ScopedIncrement in_progress(request_count_);
+    std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(0, size_bytes));
+    const auto is_registered = [&](const ShardRange& range) { return writer.is_registered(range.shard_index); };
+    std::erase_if(ranges, is_registered);
+    const TimePoint deadline = get_request_deadline();
+    co_await run_in_parallel(runtime, ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
+      const Result<ShardSession*> session = co_await sessions_.open_session(ranges[index].shard_index, deadline);
+      if (session.ok()) (co_await (*session)->register_writer(writer, deadline)).IgnoreError();
+    });
+    if (std::ranges::all_of(ranges, is_registered)) registered_bytes = size_bytes;
+  }
+}
+
+Task<Status> StripedVolume::write_bytes(uint64_t offset, Buffer data, const RequestOrigin& origin,
+                                        WriteRequest* write_request) {
+  if (std::optional<Task<>> wait = traffic_.throttle_request(data.size())) {
+    const ScopedIncrement throttled = origin.count_throttled_write();
+    co_await *wait;
+  }
   // A refused write holds no budget, and counts as no miss.
   if (!get_claim().may_write(origin))
     FEDPOOL_CO_RETURN_IF_ERROR(co_await get_claim().acquire_volume(origin, get_request_deadline()));
@@ -216,6 +251,7 @@ Task<Status> StripedVolume::write(uint64_t offset, Buffer data, const RequestOri
     co_await unwritten_shard_finder_.wait_for_pending_requests(blocks);
   }
   VolumeRequest request = start_request(&origin, data.size());
+  request.write_request = write_request;
   Status status = co_await write_pieces(request, offset, data);
   request.pending.record_result(status);
   co_return status;
@@ -232,15 +268,19 @@ Task<Status> StripedVolume::write_pieces(VolumeRequest& request, uint64_t offset
 }
 
 // Members answer from memory, so the budget is not charged.
-Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, TimePoint deadline) {
+Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, PersistentWriter* writer, TimePoint deadline) {
   if (source_ && !FEDPOOL_PLANTED_BUG("clone.trim_skips_unwritten")) co_return false;
   const Result<ShardSession*> session = co_await sessions_.open_session(range.shard_index, deadline);
   if (!session.ok()) co_return session.status();
-  co_return co_await (*session)->is_unwritten(range.blocks, {deadline});
+  co_return co_await (*session)->is_unwritten(range.blocks, {deadline}, writer);
 }
 
-Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) {
-  if (std::optional<Task<>> wait = traffic_.throttle_request(0)) co_await *wait;
+Task<Status> StripedVolume::zero_bytes(uint64_t offset, uint64_t length, const RequestOrigin& origin,
+                                       WriteRequest* write_request) {
+  if (std::optional<Task<>> wait = traffic_.throttle_request(0)) {
+    const ScopedIncrement throttled = origin.count_throttled_write();
+    co_await *wait;
+  }
   if (!get_claim().may_write(origin))
     FEDPOOL_CO_RETURN_IF_ERROR(co_await get_claim().acquire_volume(origin, get_request_deadline()));
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
@@ -249,7 +289,8 @@ Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const
   for (const ShardRange& range : map_.map_range(get_covering_blocks(offset, length))) {
     if (ShardSession* session = sessions_.find_session(range.shard_index)) session->record_writer(origin, range.blocks);
   }
-  const auto unwritten_shards = co_await unwritten_shard_finder_.find_shards(get_covering_blocks(offset, length));
+  const auto unwritten_shards = co_await unwritten_shard_finder_.find_shards(
+      get_covering_blocks(offset, length), write_request != nullptr ? &write_request->get_writer() : nullptr);
   const uint64_t end = offset + length;
   const uint64_t head_end = std::min(end, round_up(offset, kBlockBytes));
   const uint64_t tail_begin = std::max(head_end, end - end % kBlockBytes);
@@ -264,6 +305,7 @@ Task<Status> StripedVolume::write_zeroes(uint64_t offset, uint64_t length, const
     });
     if (ranges.empty()) co_return absl::OkStatus();
     VolumeRequest request = start_request(&origin, 0);
+    request.write_request = write_request;
     const Buffer zeros = Buffer::allocate_zeroed(part_length % kBlockBytes);
     Status status =
         co_await (zeros.empty() ? write_zero_blocks(request, ranges) : write_pieces(request, part_offset, zeros));

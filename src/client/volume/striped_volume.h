@@ -75,8 +75,15 @@ class StripedVolume final : public Volume, public MapHolder {
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
   Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;
   Task<> acquire_range(uint64_t offset, uint64_t length, TimePoint deadline, const RequestOrigin& origin) override;
-  Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) override;
-  Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override;
+  Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) override {
+    return write_bytes(offset, std::move(data), origin, nullptr);
+  }
+  Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override {
+    return zero_bytes(offset, length, origin, nullptr);
+  }
+  Task<Status> write_part(WriteRequest& request, uint64_t offset, uint64_t length, Buffer data,
+                          const RequestOrigin& origin) override;
+  Task<> register_writer(PersistentWriter& writer) override;
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
 
   // The rest of the public interface is for the volume's snapshots and their tasks.
@@ -129,6 +136,9 @@ class StripedVolume final : public Volume, public MapHolder {
 
  private:
   void set_attached(bool is_attached);
+  // `write_request` may be null.
+  Task<Status> write_bytes(uint64_t offset, Buffer data, const RequestOrigin& origin, WriteRequest* write_request);
+  Task<Status> zero_bytes(uint64_t offset, uint64_t length, const RequestOrigin& origin, WriteRequest* write_request);
   // `writer` is null for a read.
   VolumeRequest start_request(const RequestOrigin* writer, uint64_t payload_bytes);
   // Returns the task `operation(index)` for a single piece, or else one that runs `count` of them. If `operation` is a
@@ -142,7 +152,7 @@ class StripedVolume final : public Volume, public MapHolder {
   // The references must outlive the tasks.
   Task<Status> write_pieces(VolumeRequest& request, uint64_t offset, const Buffer& data);
   Task<Status> write_zero_blocks(VolumeRequest& request, const std::vector<ShardRange>& ranges);
-  Task<Result<bool>> is_unwritten(ShardRange range, TimePoint deadline);
+  Task<Result<bool>> is_unwritten(ShardRange range, PersistentWriter* writer, TimePoint deadline);
 
   std::shared_ptr<PoolSession> pool_;
   VolumeId volume_id_;

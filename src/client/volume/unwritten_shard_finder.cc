@@ -33,7 +33,8 @@ Task<> UnwrittenShardFinder::wait_for_earlier_requests(PendingRequest& request) 
   }
 }
 
-Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(BlockRange blocks) {
+Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(BlockRange blocks,
+                                                                           PersistentWriter* writer) {
   const TimePoint deadline = scheduler_.get_time() + kProbeTimeout;
   const uint64_t request_number = ++request_count_;
   if (waiting_blocks_.empty()) waiting_blocks_ = blocks;
@@ -46,7 +47,7 @@ Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(Block
   if (shared_probe_.request_count < request_number) {
     shared_probe_ = {request_count_, std::exchange(waiting_blocks_, {})};
     if (2 * std::exchange(waiting_block_count_, 0) >= shared_probe_.blocks.size()) {
-      shared_probe_.indices = co_await probe_shards(shared_probe_.blocks, {}, deadline);
+      shared_probe_.indices = co_await probe_shards(shared_probe_.blocks, {}, writer, deadline);
     } else {
       shared_probe_.blocks = {};
     }
@@ -55,13 +56,14 @@ Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::find_shards(Block
   const bool needs_own_probe = shared_probe_.blocks != blocks;
   while (needs_own_probe && probe_count_ >= kMaxConcurrentProbes) co_await probes_finished_.wait();
   lock.reset();
-  if (needs_own_probe) indices = co_await probe_shards(blocks, std::move(indices), deadline);
+  if (needs_own_probe) indices = co_await probe_shards(blocks, std::move(indices), writer, deadline);
   co_await wait_for_earlier_requests(request);
   co_return indices;
 }
 
 Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::probe_shards(BlockRange blocks,
                                                                             ShardIndices known_indices,
+                                                                            PersistentWriter* writer,
                                                                             TimePoint deadline) {
   if (scheduler_.get_time() >= deadline) co_return known_indices;
   std::vector<ShardRange> ranges = map_.map_range(blocks);
@@ -69,7 +71,7 @@ Task<UnwrittenShardFinder::ShardIndices> UnwrittenShardFinder::probe_shards(Bloc
                 [&](const ShardRange& range) { return std::ranges::binary_search(known_indices, range.shard_index); });
   const ScopedIncrement probes(probe_count_, &probes_finished_, ranges.size());
   co_await run_in_parallel(scheduler_, ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
-    if (!(co_await probe_shard_(ranges[index], deadline)).value_or(false)) co_return;
+    if (!(co_await probe_shard_(ranges[index], writer, deadline)).value_or(false)) co_return;
     FEDPOOL_COVER("client.unwritten_range_found");
     known_indices.push_back(ranges[index].shard_index);
   });

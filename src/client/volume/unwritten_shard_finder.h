@@ -9,6 +9,8 @@
 
 namespace fedpool::client {
 
+class PersistentWriter;
+
 // Probes that start together share one system call per server.
 inline constexpr size_t kMaxConcurrentProbes = 512;
 
@@ -19,14 +21,14 @@ class UnwrittenShardFinder {
  public:
   using ShardIndices = std::vector<uint32_t>;  // Sorted.
   // As ShardSession::is_unwritten().
-  using ProbeFunction = std::function<Task<Result<bool>>(ShardRange, TimePoint deadline)>;
+  using ProbeFunction = std::function<Task<Result<bool>>(ShardRange, PersistentWriter*, TimePoint deadline)>;
 
   // The references must outlive this object.
   UnwrittenShardFinder(Scheduler& scheduler, const VolumeMap& map, ProbeFunction probe_shard)
       : scheduler_(scheduler), map_(map), probe_shard_(std::move(probe_shard)) {}
 
   // Returns shards whose part of `blocks` had never been written at an instant during the call. May omit some.
-  Task<ShardIndices> find_shards(BlockRange blocks);
+  Task<ShardIndices> find_shards(BlockRange blocks, PersistentWriter* writer);
   // A write that overlaps a pending request must wait for it, so that overlapping writes keep their order of arrival.
   [[nodiscard]] bool overlaps_pending_request(BlockRange blocks) const;
   Task<> wait_for_pending_requests(BlockRange blocks);
@@ -44,7 +46,8 @@ class UnwrittenShardFinder {
 
   Task<> wait_for_earlier_requests(PendingRequest& request);
   // Returns `known_indices` and the other unwritten shards of `blocks`.
-  Task<ShardIndices> probe_shards(BlockRange blocks, ShardIndices known_indices, TimePoint deadline);
+  Task<ShardIndices> probe_shards(BlockRange blocks, ShardIndices known_indices, PersistentWriter* writer,
+                                  TimePoint deadline);
 
   Scheduler& scheduler_;
   const VolumeMap& map_;

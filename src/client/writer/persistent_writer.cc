@@ -11,17 +11,16 @@ namespace {
 
 // The words of the header.
 constexpr size_t kIdWord = 0;
-constexpr size_t kMigrationWord = 1;   // kHasMigrated, and the predecessor's tag until its requests are completed.
+constexpr size_t kMigrationWord = 1;   // kHasMigrated. Until the recovery ends, also kHasInherited and the tag.
 constexpr size_t kShardCountWord = 2;  // The words of the higher shard indices are zero.
 constexpr uint64_t kHasMigrated = 1 << 16;
+constexpr uint64_t kHasInherited = 1 << 17;
 
 // The words of a shard. The floor is zero unless an unfinished request has been sent there. No other writer has written
 // between the first attempt of any such request and the floor.
 constexpr size_t kFloorWord = 0;
 constexpr size_t kLatestWord = 2;  // The version of the latest attempt, or of the first registration.
-constexpr size_t kProgressWord = 4;
-constexpr uint64_t kRegistrationStarted = 1;
-constexpr uint64_t kRegistered = 2;
+constexpr size_t kIsRegisteredWord = 4;
 
 // Below every write, and not zero.
 constexpr Version kLowestFloor{1, 0};
@@ -51,7 +50,7 @@ PersistentWriter::PersistentWriter(Scheduler& scheduler, std::span<uint64_t> sta
 }
 
 void PersistentWriter::mark_migrated(uint16_t predecessor_tag) {
-  store_word(state_[kMigrationWord], kHasMigrated | predecessor_tag);
+  store_word(state_[kMigrationWord], kHasMigrated | kHasInherited | predecessor_tag);
 }
 
 void PersistentWriter::finish_recovery() {
@@ -93,7 +92,7 @@ void PersistentWriter::store_floor(uint32_t shard_index) {
 }
 
 bool PersistentWriter::is_registered(uint32_t shard_index) const {
-  return load_word(get_words(shard_index)[kProgressWord]) == kRegistered;
+  return load_word(get_words(shard_index)[kIsRegisteredWord]) != 0;
 }
 
 void PersistentWriter::begin_registration(uint32_t shard_index, const replication::LastWriter& previous,
@@ -101,12 +100,15 @@ void PersistentWriter::begin_registration(uint32_t shard_index, const replicatio
   Shard& shard = open_shard(shard_index);
   const std::span<uint64_t> words = get_words(shard_index);
   const uint64_t migration = load_word(state_[kMigrationWord]);
-  if (const auto tag = static_cast<uint16_t>(migration); tag != 0 && load_word(words[kProgressWord]) == 0) {
-    // The state of the predecessor is lost, so only the record that this one replaces can clear its requests.
-    const bool is_predecessor_sole =
-        !previous.exists() || (previous.writer_id != replication::LastWriter::kShared &&
-                               compute_tag(previous.writer_id) == tag && !previous.has_earlier_writes);
-    shard.recovered_floor = is_predecessor_sole ? next.version : kLowestFloor;
+  if ((migration & kHasInherited) != 0 && !is_registered(shard_index)) {
+    // The state of the predecessor is lost, so only the record that this one replaces can clear its requests. That may
+    // be of an earlier attempt to register.
+    const auto tag = static_cast<uint16_t>(migration);
+    const bool is_predecessor = previous.writer_id != replication::LastWriter::kShared &&
+                                compute_tag(previous.writer_id) == tag && !previous.has_earlier_writes;
+    const bool is_clear =
+        tag == 0 || !previous.exists() || is_predecessor || (previous.writer_id == id_ && !previous.has_earlier_writes);
+    shard.recovered_floor = is_clear && shard.recovered_floor != kLowestFloor ? next.version : kLowestFloor;
     store_floor(shard_index);
   }
   const Version floor = load_version(words.subspan(kFloorWord));
@@ -114,12 +116,11 @@ void PersistentWriter::begin_registration(uint32_t shard_index, const replicatio
   if (is_registered(shard_index)) return;
   shard.recovered_latest = next.version;
   store_version(words.subspan(kLatestWord), next.version);
-  store_word(words[kProgressWord], kRegistrationStarted);
   if ((migration & kHasMigrated) != 0) next.migration_version = std::max(next.migration_version, next.version);
 }
 
 void PersistentWriter::finish_registration(uint32_t shard_index) {
-  store_word(get_words(shard_index)[kProgressWord], kRegistered);
+  store_word(get_words(shard_index)[kIsRegisteredWord], 1);
 }
 
 WriteRequest::WriteRequest(PersistentWriter& writer, uint64_t offset, uint64_t length, Kind kind)
@@ -174,15 +175,20 @@ std::optional<Version> WriteRequest::find_conflict_floor(uint32_t shard_index, c
   if (FEDPOOL_PLANTED_BUG("writer.repeat_without_check")) return std::nullopt;
   const PersistentWriter::Shard& shard = writer_.open_shard(shard_index);
   std::optional<Version> floor;
-  if (kind_ == Kind::kStarted) lower_floor(floor, shard.recovered_floor);
+  // The source of a migration may still run a request that it had not started.
+  const bool is_inherited = kind_ == Kind::kQueued && (load_word(writer_.state_[kMigrationWord]) & kHasInherited) != 0;
+  if (kind_ == Kind::kStarted || is_inherited) lower_floor(floor, shard.recovered_floor);
   const auto entry = std::ranges::find(shard_entries_, shard_index, &ShardEntry::shard_index);
   if (has_failed_part_ && entry != shard_entries_.end()) lower_floor(floor, shard.raise_floor(*entry->first_version));
-  if (floor && record.is_sole_writer(writer_.id_, *floor)) floor.reset();
-  if (kind_ != Kind::kNew && record.migration_version > shard.recovered_latest &&
-      !FEDPOOL_PLANTED_BUG("writer.ignore_migration")) {
-    lower_floor(floor, shard.recovered_latest);
-  }
+  if (floor && record.is_sole_writer(writer_.id_, *floor) && !FEDPOOL_PLANTED_BUG("writer.suspect_every_owner"))
+    floor.reset();
   return floor;
+}
+
+bool WriteRequest::may_have_migrated(uint32_t shard_index, const replication::LastWriter& record) {
+  return kind_ != Kind::kNew && writer_.is_registered(shard_index) &&
+         record.migration_version > writer_.open_shard(shard_index).recovered_latest &&
+         !FEDPOOL_PLANTED_BUG("writer.ignore_migration");
 }
 
 void WriteRequest::record_attempt(uint32_t shard_index, Version version, Version sole_after) {
@@ -200,9 +206,9 @@ bool WriteRequest::has_piece(uint32_t shard_index, BlockRange blocks) const {
          });
 }
 
-void WriteRequest::record_part(bool has_succeeded) {
-  has_failed_part_ = !has_succeeded;
-  if (has_succeeded) pieces_.clear();
+void WriteRequest::start_part(uint64_t offset) {
+  has_failed_part_ = std::exchange(part_offset_, offset) == offset;
+  if (!has_failed_part_) pieces_.clear();
 }
 
 }  // namespace fedpool::client

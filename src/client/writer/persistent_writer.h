@@ -127,12 +127,15 @@ class WriteRequest {
   [[nodiscard]] bool is_repeated() const { return kind_ != Kind::kNew || has_failed_part_; }
   // Returns a version above which another writer may have replaced such an attempt, unless `record` excludes that.
   [[nodiscard]] std::optional<Version> find_conflict_floor(uint32_t shard_index, const replication::LastWriter& record);
+  // Whether the destination of a migration may have completed this request, with any status.
+  [[nodiscard]] bool may_have_migrated(uint32_t shard_index, const replication::LastWriter& record);
   // Call before each attempt. No other writer has written from `sole_after` to its `version`.
   void record_attempt(uint32_t shard_index, Version version, Version sole_after);
   // The pieces of a part that have succeeded are left out when it is repeated.
   [[nodiscard]] bool has_piece(uint32_t shard_index, BlockRange blocks) const;
   void record_piece(uint32_t shard_index, BlockRange blocks) { pieces_.emplace_back(shard_index, blocks); }
-  void record_part(bool has_succeeded);
+  // Call for each part. A call with the offset of the previous one repeats it.
+  void start_part(uint64_t offset);
 
  private:
   struct ShardEntry {
@@ -146,6 +149,7 @@ class WriteRequest {
   size_t range_index_;  // In the writer's open_ranges_.
   size_t predecessor_count_ = 0;
   bool has_successor_ = false;
+  std::optional<uint64_t> part_offset_;
   bool has_failed_part_ = false;
   bool is_completed_ = false;
   absl::InlinedVector<ShardEntry, 1> shard_entries_;

@@ -5,9 +5,15 @@
 #include <algorithm>
 
 #include "base/quantity.h"
+#include "base/task_scope.h"
 #include "runtime/timeout.h"
 
 namespace fedpool::pool {
+namespace {
+
+constexpr Duration kAttachmentPollInterval = 100ms;
+
+}  // namespace
 
 Task<Status> TaskDispatcher::run_task(proto::SnapshotTask task, bool may_use_gateway, Duration timeout) {
   // Random, so that the result of an earlier manager's task matches none.
@@ -18,10 +24,23 @@ Task<Status> TaskDispatcher::run_task(proto::SnapshotTask task, bool may_use_gat
 }
 
 Task<Status> TaskDispatcher::run_on_any_runner(const proto::SnapshotTask& task, bool may_use_gateway) {
-  if (const std::optional<uint64_t> runner_id = may_use_gateway ? select_gateway(task) : std::nullopt) {
-    if (const std::optional<Status> status = co_await run_on_gateway(task, *runner_id)) co_return *status;
+  // These may run for long, and the next runner skips what is done.
+  const bool can_move = task.kind() == proto::SnapshotTask::FLATTEN || task.kind() == proto::SnapshotTask::CLEANUP;
+  while (true) {
+    if (const std::optional<uint64_t> runner_id = may_use_gateway ? select_gateway(task) : std::nullopt) {
+      if (const std::optional<Status> status = co_await run_on_gateway(task, *runner_id)) co_return *status;
+    }
+    if (!may_use_gateway || !can_move) co_return co_await local_runner_.run_task(task);
+    std::optional<Status> result;
+    Condition finished(runtime_);
+    TaskScope local_task;
+    local_task.spawn([&]() -> Task<> {
+      result = co_await local_runner_.run_task(task);
+      finished.notify_all();
+    });
+    while (!result && !select_gateway(task)) co_await finished.wait_for(kAttachmentPollInterval);
+    if (result) co_return *result;
   }
-  co_return co_await local_runner_.run_task(task);
 }
 
 std::optional<uint64_t> TaskDispatcher::select_gateway(const proto::SnapshotTask& task) const {

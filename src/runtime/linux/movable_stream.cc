@@ -207,6 +207,10 @@ size_t MovableStream::get_pending_write_bytes() const {
 }
 
 // The relay keeps descriptor_ open until destroy_relay().
+bool MovableStream::is_peer_gone() const {
+  return stream_ ? stream_->is_peer_gone() : is_socket_peer_gone(descriptor_);
+}
+
 bool MovableStream::is_peer_closed() const {
   return stream_ ? stream_->is_peer_closed() : queues_->close_status || is_socket_peer_closed(descriptor_);
 }

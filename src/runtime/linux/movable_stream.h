@@ -29,6 +29,7 @@ class MovableStream : public Stream, private StreamHandler {
   void write_copy(ByteSpan data) final;
   [[nodiscard]] size_t get_pending_write_bytes() const final;
   [[nodiscard]] bool is_peer_closed() const final;
+  [[nodiscard]] bool is_peer_gone() const final;
   [[nodiscard]] std::optional<DeliveryProgress> get_delivery_progress() const final;
   bool send_probe(ByteSpan next_bytes) final;
   [[nodiscard]] bool is_local() const final { return is_local_; }

@@ -79,6 +79,12 @@ bool is_socket_peer_closed(int socket) {
   return TEMP_FAILURE_RETRY(poll(&request, 1, 0)) > 0;
 }
 
+// POLLHUP and POLLERR need no request.
+bool is_socket_peer_gone(int socket) {
+  pollfd request{.fd = socket};
+  return TEMP_FAILURE_RETRY(poll(&request, 1, 0)) > 0;
+}
+
 // Repeats until no acknowledgment has arrived between the two queries.
 std::optional<DeliveryProgress> get_socket_delivery_progress(int socket) {
   std::optional<uint64_t> previous_acknowledged_bytes;
@@ -163,10 +169,12 @@ void SocketStream::send_output() {
     }
     if (const ssize_t byte_count = sendmsg(socket_.get(), &message, MSG_NOSIGNAL); byte_count >= 0) {
       output_.drop_bytes(byte_count);
-    } else if (errno == EAGAIN) {
+    } else if (errno == EAGAIN || errno == ENOBUFS || errno == ENOMEM || errno == EINTR) {
       is_send_blocked_ = true;
     } else {
       send_error_ = errno;
+      // Another error may leave the connection open, and both ends would wait for ever.
+      if (send_error_ != EPIPE && send_error_ != ECONNRESET) shutdown(socket_.get(), SHUT_RDWR);
     }
   }
   update_watch();

@@ -7,8 +7,9 @@
 
 namespace fedpool {
 
-// As Stream::is_peer_closed() and Stream::get_delivery_progress(). May be called on any thread.
+// As Stream::is_peer_closed(), Stream::is_peer_gone() and Stream::get_delivery_progress(). May be called on any thread.
 bool is_socket_peer_closed(int socket);
+bool is_socket_peer_gone(int socket);
 std::optional<DeliveryProgress> get_socket_delivery_progress(int socket);
 
 // A connected, non-blocking TCP or Unix socket.
@@ -24,6 +25,7 @@ class SocketStream final : public BatchingStream {
   void send_final_output() override;
   [[nodiscard]] size_t get_pending_write_bytes() const override { return output_.size(); }
   [[nodiscard]] bool is_peer_closed() const override { return is_socket_peer_closed(socket_.get()); }
+  [[nodiscard]] bool is_peer_gone() const override { return is_socket_peer_gone(socket_.get()); }
   [[nodiscard]] std::optional<DeliveryProgress> get_delivery_progress() const override {
     return get_socket_delivery_progress(socket_.get());
   }

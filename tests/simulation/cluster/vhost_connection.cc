@@ -12,45 +12,10 @@ constexpr uint16_t kQueueSize = 8;
 constexpr uint64_t kMaxPayloadBytes = 2 * kMiB;
 constexpr Duration kConnectTimeout = 10s;
 constexpr Duration kReconnectDelay = 50ms;
+constexpr Duration kSourceLifetime = 2s;
 constexpr uint8_t kSignal = 1;
 
 Status make_closed_error() { return absl::AbortedError("the gateway has closed the connection"); }
-
-// Reports each failed write of `volume` before its caller can retry it.
-class WatchedVolume final : public client::Volume {
- public:
-  WatchedVolume(std::shared_ptr<Volume> volume, std::function<void()> report_failure)
-      : volume_(std::move(volume)), report_failure_(std::move(report_failure)) {}
-
-  [[nodiscard]] std::string get_unique_id() const override { return volume_->get_unique_id(); }
-  void add_connection() override { volume_->add_connection(); }
-  void remove_connection() override { volume_->remove_connection(); }
-  Task<> wait_for_attachment_report() override { return volume_->wait_for_attachment_report(); }
-  [[nodiscard]] uint64_t get_size_bytes() const override { return volume_->get_size_bytes(); }
-  Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override { return volume_->read(offset, length); }
-  Task<Result<client::BufferList>> read_buffers(uint64_t offset, uint64_t length) override {
-    return volume_->read_buffers(offset, length);
-  }
-  Task<Status> write(uint64_t offset, Buffer data, const client::RequestOrigin& origin) override {
-    return watch_write(volume_->write(offset, std::move(data), origin));
-  }
-  Task<Status> write_zeroes(uint64_t offset, uint64_t length, const client::RequestOrigin& origin) override {
-    return watch_write(volume_->write_zeroes(offset, length, origin));
-  }
-  Task<Result<std::vector<client::AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override {
-    return volume_->get_allocation(offset, length);
-  }
-
- private:
-  Task<Status> watch_write(Task<Status> write) {
-    const Status status = co_await write;
-    if (!status.ok()) report_failure_();
-    co_return status;
-  }
-
-  std::shared_ptr<Volume> volume_;
-  std::function<void()> report_failure_;
-};
 
 }  // namespace
 
@@ -88,12 +53,6 @@ class VhostListener::Session final : private vhost::DeviceTransport {
   void handle_size_check() override {}
   void close_connection(const Status& /*cause*/) override { destroy_timer_.post(); }
 
-  Task<Result<std::shared_ptr<client::Volume>>> open_volume() {
-    Result<std::shared_ptr<client::Volume>> volume = co_await listener_.catalog_.open_volume(guest_->options.name);
-    if (!volume.ok() || guest_->options.resends_writes) co_return volume;
-    co_return std::make_shared<WatchedVolume>(*std::move(volume), [this] { device_->fail(absl::OkStatus()); });
-  }
-
   // The first interrupt ends the handshake.
   Task<> start_device() {
     Status status = co_await device_->wait_for_volume();
@@ -107,7 +66,8 @@ class VhostListener::Session final : private vhost::DeviceTransport {
     if (!guest_) co_return close_connection(absl::OkStatus());
     memory_.set_regions({{.bytes = {guest_->memory.get(), guest_->queue.get_end_address()}}});
     DeviceTransport& transport = *this;
-    const vhost::DeviceContext context{listener_.runtime_, [this](const ExportName&) { return open_volume(); },
+    const vhost::DeviceContext context{listener_.runtime_,
+                                       [this](const ExportName& name) { return listener_.catalog_.open_volume(name); },
                                        listener_.nbd_server_, listener_.options_};
     device_.emplace(context, guest_->options.name, memory_, transport);
     device_->set_guest_record(*guest_->record);
@@ -180,6 +140,7 @@ class VhostConnection final : public FrontEndConnection {
  private:
   struct Exchange {
     Buffer read_data;
+    uint64_t payload_bytes = 0;
     std::optional<uint8_t> status;
   };
 
@@ -200,6 +161,7 @@ class VhostConnection final : public FrontEndConnection {
     if (!is_open()) co_return make_closed_error();
     const uint16_t slot_index = find_free_slot();
     const auto exchange = exchanges_[slot_index] = std::make_shared<Exchange>();
+    exchange->payload_bytes = data.size();
     if (type == VIRTIO_BLK_T_IN) exchange->read_data = data;
     if (type == VIRTIO_BLK_T_OUT) std::ranges::copy(data, guest_->queue.get_data(slot_index, length).begin());
     guest_->queue.add_request(slot_index, type, offset, length);
@@ -222,11 +184,54 @@ class VhostConnection final : public FrontEndConnection {
     changed_.notify_all();
   }
 
+  [[nodiscard]] bool is_registered(VhostGuest& guest) const {
+    if (guest.record->writer_state.front() == 0) return false;
+    const client::PersistentWriter writer(process_, guest.record->writer_state, /*new_id=*/0);
+    return std::ranges::all_of(guest_->options.shard_indices,
+                               [&](uint32_t index) { return writer.is_registered(index); });
+  }
+
+  void migrate_guest(const VhostEndpoint& destination) {
+    FEDPOOL_COVER("guest.migration");
+    take_completions();
+    const std::shared_ptr<VhostGuest> source = std::exchange(guest_, std::make_shared<VhostGuest>(guest_->options));
+    guest_->options.address = destination.address;
+    guest_->queue = source->queue;
+    guest_->queue.set_memory(guest_->memory.get());
+    std::copy(source->memory.get(), source->queue.get_data(0, 0).data(), guest_->memory.get());
+    for (uint16_t index = 0; index < kQueueSize; ++index) {
+      if (!exchanges_[index]) continue;
+      std::ranges::copy(source->queue.get_data(index, exchanges_[index]->payload_bytes),
+                        guest_->queue.get_data(index, 0).data());
+    }
+    const uint64_t source_index = std::exchange(guest_index_, destination.guests->size());
+    destination.guests->push_back(guest_);
+    if (source->options.reconnects_source) sources_.spawn(reconnect_source(source, source_index, guest_));
+  }
+
+  Task<> reconnect_source(std::shared_ptr<VhostGuest> source, uint64_t source_index,
+                          std::shared_ptr<VhostGuest> destination) {
+    do {
+      co_await sleep_for(process_, process_.get_random().add_jitter(kSourceLifetime) / 8);
+    } while (!is_registered(*destination));
+    auto socket = co_await process_.get_network().connect(source->options.address, kConnectTimeout);
+    if (!socket.ok()) co_return;
+    FEDPOOL_COVER("guest.source_reconnected");
+    nbd::Channel channel(process_);
+    channel.attach_stream(*std::move(socket));
+    channel.write_value(source_index);
+    co_await sleep_for(process_, kSourceLifetime);
+  }
+
   Task<> receive_interrupts() {
     while (true) {
       take_completions();
       if (co_await channel_->read_value<uint8_t>()) continue;
       if (!guest_->options.resends_writes) co_return changed_.notify_all();
+      if (guest_->options.choose_destination && is_registered(*guest_)) {
+        if (const std::optional<VhostEndpoint> destination = guest_->options.choose_destination())
+          migrate_guest(*destination);
+      }
       while (!(co_await connect_socket()).ok()) co_await sleep_for(process_, kReconnectDelay);
     }
   }
@@ -238,6 +243,7 @@ class VhostConnection final : public FrontEndConnection {
   std::shared_ptr<const PeerActivity> gateway_activity_;
   std::array<std::shared_ptr<Exchange>, kQueueSize> exchanges_;  // By slot index. Null if the slot is free.
   Condition changed_;
+  TaskScope sources_;
   TaskScope tasks_;
 };
 

@@ -37,12 +37,22 @@ class VhostListener {
   std::unique_ptr<Listener> listener_;
 };
 
+struct VhostEndpoint {
+  Address address;
+  VhostGuestTable* guests;
+};
+
 struct VhostClientOptions {
   Address address;
   ExportName name;
-  // If true, the guest reconnects like QEMU, and its requests wait meanwhile. If false, no write is ever sent twice, as
-  // a history with concurrent writers requires: the gateway closes the connection instead of a retry.
+  // If true, the guest reconnects like QEMU, and its requests wait meanwhile. Otherwise it ends with its connection.
   bool resends_writes = false;
+  // If set, called before each reconnection of a guest that is registered in all of `shard_indices`. The guest migrates
+  // to the result, with its memory and without its inflight region.
+  std::function<std::optional<VhostEndpoint>()> choose_destination;
+  std::vector<uint32_t> shard_indices;
+  // The source of a migration connects again, once the destination is registered too.
+  bool reconnects_source = false;
 };
 
 // Waits for the gateway without a timeout. `guests` must outlive the task. The result cannot request a disconnection.

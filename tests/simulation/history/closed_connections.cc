@@ -33,7 +33,7 @@ bool is_successor(const HistoryOperation& other, const HistoryOperation& write, 
   const int64_t open_time = connections[other.connection_index].open_time;
   if (other.kind == Kind::kIndeterminateWrite) return false;
   return (other.client == write.client && open_time > closed.close_time) ||
-         (other.kind == Kind::kWrite ? other.start_time : open_time) > closed.expiry_time;
+         (other.kind == Kind::kWrite ? other.start_time > closed.close_time : open_time > closed.expiry_time);
 }
 
 // Returns the times that may separate `write` from its successors, or none if it has no successor to precede.

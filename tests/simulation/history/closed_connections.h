@@ -7,9 +7,10 @@ namespace fedpool::simulation {
 // The times that bound the unanswered writes of one connection. docs/clients.md makes these promises.
 struct ConnectionHistory {
   int64_t open_time = 0;
-  // Its writes precede every request of a connection to the same gateway that opens after close_time.
+  // Its writes precede every write that starts after close_time, and every request of a connection to the same gateway
+  // that opens after it.
   int64_t close_time = kNoEndTime;
-  // They also precede every write that starts after expiry_time, and every read of a connection that opens after it.
+  // They also precede every read of a connection that opens after expiry_time.
   int64_t expiry_time = kNoEndTime;
   // They precede every request that starts after the gateway has closed its socket.
   int64_t release_time = kNoEndTime;

@@ -29,6 +29,7 @@ class Pipe {
 
   // `timer` is posted when data or the end of the stream arrives; nullptr closes the reading end.
   void set_reader(Timer* timer) { reader_ = timer; }
+  [[nodiscard]] bool has_reader() const { return reader_ != nullptr; }
   // `timer` is posted once, when the window next opens.
   void set_blocked_writer(Timer* timer) { blocked_writer_ = timer; }
 
@@ -238,6 +239,7 @@ class SimulatedStream final : public Stream, public ProcessResource {
 
   [[nodiscard]] size_t get_pending_write_bytes() const override { return output_.size() - output_offset_; }
   [[nodiscard]] bool is_peer_closed() const override { return incoming_.get_close_status().has_value(); }
+  [[nodiscard]] bool is_peer_gone() const override { return is_peer_closed() && !outgoing_.has_reader(); }
   [[nodiscard]] std::optional<DeliveryProgress> get_delivery_progress() const override {
     return outgoing_.get_progress();
   }

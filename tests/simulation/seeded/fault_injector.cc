@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "replication/replication.pb.h"
 #include "simulation/seeded/convergence.h"
 #include "simulation/seeded/front_end_workload.h"
 #include "simulation/seeded/random_choices.h"
@@ -95,7 +96,13 @@ class FaultInjector {
   // dropped.
   bool has_seals() {
     return std::ranges::any_of(context_.list_servers(), [](const SimulatedServer* server) {
-      return !server->get_instance()->get_store().list_metadata("replication/seals/").empty();
+      return std::ranges::any_of(server->get_instance()->get_store().list_metadata("replication/seals/"),
+                                 [](const auto& entry) {
+                                   proto::CommitState stored;
+                                   stored.ParseFromString(entry.second);
+                                   stored.clear_last_writer();  // It stays for good.
+                                   return stored.ByteSizeLong() > 0;
+                                 });
     });
   }
 

@@ -130,6 +130,7 @@ int main(int argument_count, char** arguments) {
                                                                {"exclusive", kExclusive},
                                                                {"encryption", kEncryption},
                                                                {"sector_writes", kSectorWrites},
+                                                               {"guests", kGuests},
                                                                {"old_disks", kOldDisks},
                                                                {"restored_hosts", kRestoredHosts},
                                                                {"large_volumes", kLargeVolumes}};

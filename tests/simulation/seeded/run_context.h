@@ -43,7 +43,7 @@ struct RunContext {
 
   const Scenario scenario;
   Random random;
-  const SectorCodec codec{random};
+  const SectorCodec codec{random, /*must_align=*/scenario.has_guests};
   DurabilityMonitor durability{codec, scenario.pools[0].is_encrypted};
   SimulatedCluster cluster;
   Simulation& simulation = cluster.get_simulation();

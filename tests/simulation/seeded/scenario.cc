@@ -171,6 +171,18 @@ void apply_focus(Scenario& scenario, Focus focus, Random& random) {
                                              kSingleFailures, kSnapshots, kClones, kEncryption}),
                          random);
     }
+    case Focus::kGuests: {
+      using enum Focus;
+      apply_focus(
+          scenario,
+          draw_value(random, {kConnections, kConnections, kContention, kSingleFailures, kFailedWrites, kSlowTakeovers,
+                              kSilenceInMoves, kSectorWrites, kSnapshots, kClones, kEncryption}),
+          random);
+      scenario.has_guests = scenario.has_front_ends = true;
+      scenario.loses_block = false;
+      scenario.pools[0].capacity_bytes += kSecondVolumeBytes;
+      return;
+    }
     case Focus::kEncryption:
       apply_focus(scenario, Focus::kSnapshots, random);
       for (PoolOptions& pool : scenario.pools) pool.is_encrypted = true;
@@ -429,6 +441,7 @@ std::string describe_scenario(const Scenario& scenario) {
   if (scenario.clone_count > 0) text += fmt::format(" clone_count={}", scenario.clone_count);
   if (scenario.has_exclusive_volume) text += " exclusive";
   if (scenario.pools[0].is_encrypted) text += " encrypted";
+  if (scenario.has_guests) text += " guests";
   if (scenario.has_front_ends) text += " front_ends";
   if (scenario.trusts_host_records) text += " trusts_host_records";
   return scenario.is_large_fleet ? text + " large_fleet" : text;

@@ -52,6 +52,7 @@ enum class Focus {
   kExclusive,       // Gateways compete for an exclusive volume, in a scenario of another focus.
   kEncryption,      // As kSnapshots, in encrypted pools.
   kSectorWrites,    // Most writes are single sectors of one block, in a scenario of another focus.
+  kGuests,          // vhost-user guests that resend writes and migrate, in a scenario of another focus.
 };
 
 // One fault of an outage. Each lasts until the outage ends, and kLowerMtu for good.
@@ -116,6 +117,7 @@ struct Scenario {
   bool has_snapshots = false;
   bool has_rollbacks = false;  // Of a further volume in that pool.
   bool has_exclusive_volume = false;
+  bool has_guests = false;
   // Retained blocks get none of the ungranted capacity, which remains available for repairs and standbys.
   bool has_sold_out_undo_space = false;
   // Every server has --trust-host-record. No host is restored from an image, and no reboot excuses a failed read.

@@ -6,9 +6,9 @@
 
 namespace fedpool::simulation {
 
-SectorCodec::SectorCodec(Random& random) {
+SectorCodec::SectorCodec(Random& random, bool must_align) {
   constexpr uint64_t kMeanSectorBytes = kBlockBytes / kSectorsPerBlock;
-  const uint64_t shift_limit = random.draw_bool(0.5) ? 1 : kMeanSectorBytes - sizeof(uint64_t);
+  const uint64_t shift_limit = random.draw_bool(0.5) || must_align ? 1 : kMeanSectorBytes - sizeof(uint64_t);
   for (size_t sector = 1; sector < kSectorsPerBlock; ++sector) {
     offsets_in_block_[sector] = sector * kMeanSectorBytes + random.draw_below(shift_limit);
   }

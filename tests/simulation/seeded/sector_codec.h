@@ -15,7 +15,7 @@ namespace fedpool::simulation {
 // that most blocks, and their torn mixes, have the same one.
 class SectorCodec {
  public:
-  explicit SectorCodec(Random& random);
+  explicit SectorCodec(Random& random, bool must_align = false);
 
   [[nodiscard]] uint64_t get_offset(uint64_t sector) const {
     return sector / kSectorsPerBlock * kBlockBytes + offsets_in_block_[sector % kSectorsPerBlock];

@@ -10,6 +10,7 @@
 #include "simulation/seeded/exclusive_workload.h"
 #include "simulation/seeded/fault_injector.h"
 #include "simulation/seeded/front_end_workload.h"
+#include "simulation/seeded/guest_workload.h"
 #include "simulation/seeded/lasting_faults.h"
 #include "simulation/seeded/outage.h"
 #include "simulation/seeded/random_choices.h"
@@ -31,6 +32,7 @@ class SeedRun {
     }
     if (context_.scenario.has_snapshots || context_.scenario.clone_count > 0) start_snapshots();
     if (context_.scenario.has_exclusive_volume) exclusive_.emplace(context_);
+    if (context_.scenario.has_guests) guests_.emplace(context_, create_volume(GuestWorkload::kVolumeName));
     for (SimulatedGateway& gateway : cluster_.get_gateways()) {
       gateway.run_at_each_start([this, &gateway] {
         for (Workload& workload : workloads_) workload.start_tenants(gateway);
@@ -38,9 +40,11 @@ class SeedRun {
         if (clones_) clones_->attach_clones(gateway);
         if (rollbacks_) rollbacks_->start_tenants(gateway);
         if (exclusive_) exclusive_->start_client(gateway);
+        if (guests_) guests_->start_readers(gateway);
       });
     }
     if (context_.scenario.has_front_ends) start_clients();
+    if (guests_) guests_->start_guests(workloads_);
     tasks_.spawn(supervise_servers(context_));
     tasks_.spawn(track_recovery(context_));
   }
@@ -68,6 +72,7 @@ class SeedRun {
     if (snapshots_ && !has_source) snapshots_->check_empty_slots();
     if (exclusive_) exclusive_->check_final_contents();
     for (Workload& workload : workloads_) check_final_contents(workload);
+    if (guests_) check_final_contents(guests_->get_sole_workload());
     if (context_.random.draw_bool(0.2)) delete_pools();
     return get_result();
   }
@@ -110,21 +115,19 @@ class SeedRun {
     }
   }
 
+  // Returns the ID of the first pool, which gets the volume.
+  PoolId create_volume(const std::string& name) {
+    const std::string& pool_name = context_.scenario.pools.front().name;
+    const Status status =
+        cluster_.run_task(cluster_.get_admin().create_volume(pool_name, name, kSecondVolumeBytes)).status();
+    FEDPOOL_CHECK(status.ok(), "liveness: failed creation of a volume in a healthy pool: {}", status.ToString());
+    cluster_.advance_time(100ms);
+    return std::ranges::find(context_.pools, pool_name, [](const auto& entry) { return entry.second.name; })->first;
+  }
+
   void start_snapshots() {
     constexpr const char* kName = "second";
-    const PoolId pool_id =
-        std::ranges::find(context_.pools, context_.scenario.pools.front().name, [](const auto& entry) {
-          return entry.second.name;
-        })->first;
-    const auto create_volume = [&](const std::string& name) {
-      const Status status =
-          cluster_
-              .run_task(cluster_.get_admin().create_volume(context_.pools.at(pool_id).name, name, kSecondVolumeBytes))
-              .status();
-      FEDPOOL_CHECK(status.ok(), "liveness: failed creation of a volume in a healthy pool: {}", status.ToString());
-      cluster_.advance_time(100ms);
-    };
-    create_volume(kName);
+    const PoolId pool_id = create_volume(kName);
     if (context_.scenario.has_rollbacks) {
       create_volume(RollbackWorkload::kVolumeName);
       rollbacks_.emplace(context_, pool_id);
@@ -137,6 +140,7 @@ class SeedRun {
   void check_histories() {
     if (snapshots_) snapshots_->record_images();
     for (Workload& workload : workloads_) workload.get_volume().check_history();
+    if (guests_) guests_->get_sole_workload().get_volume().check_history();
   }
 
   void start_clients() {
@@ -150,6 +154,7 @@ class SeedRun {
 
   void stop_tenants() {
     clients_.cancel_all();
+    if (guests_) guests_->stop_guests();
     if (exclusive_) exclusive_->stop_operator();
     if (rollbacks_) rollbacks_->stop_operator();
     for (SimulatedGateway& gateway : cluster_.get_gateways()) gateway.get_tasks().cancel_all();
@@ -258,6 +263,7 @@ class SeedRun {
   std::optional<SnapshotWorkload> snapshots_;
   std::optional<RollbackWorkload> rollbacks_;
   std::optional<ExclusiveWorkload> exclusive_;
+  std::optional<GuestWorkload> guests_;
   TaskScope clients_;
   TaskScope tasks_;
 };

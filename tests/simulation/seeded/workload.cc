@@ -59,9 +59,9 @@ Workload::Workload(RunContext& context, PoolId pool_id, const std::string& volum
   tasks_.spawn(start_bursts(context.control_plane.get_config_condition(), 0.3));
 }
 
-void Workload::start_tenants(SimulatedGateway& gateway) {
+void Workload::start_tenants(SimulatedGateway& gateway, bool is_read_only) {
   for (size_t index = 0; index < tenants_per_gateway_; ++index) {
-    gateway.get_tasks().spawn(run_tenant(gateway, index == 0));
+    gateway.get_tasks().spawn(run_tenant(gateway, is_read_only || index == 0));
   }
 }
 
@@ -114,7 +114,7 @@ Task<> Workload::send_request(SimulatedGateway& gateway, TenantRequest request) 
     co_return;
   }
   FEDPOOL_COVER("workload.availability_checked");
-  const bool is_deposed = absl::IsAborted(status) && context_.scenario.cluster.gateway_count > 1;
+  const bool is_deposed = absl::IsAborted(status) && context_.cluster.get_gateways().size() > 1;
   FEDPOOL_CHECK((status.ok() || is_deposed) && latency <= kMaxLatencyWithStandby,
                 "liveness: unavailable despite a standby: a request from time {} s took {} s: {}",
                 to_seconds(start_time.time_since_epoch()), to_seconds(latency), status.ToString());

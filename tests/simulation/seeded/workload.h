@@ -11,7 +11,7 @@ class Workload {
   Workload(RunContext& context, PoolId pool_id, const std::string& volume_name = kDefaultVolumeName);
 
   // The tenants run in gateway.get_tasks().
-  void start_tenants(SimulatedGateway& gateway);
+  void start_tenants(SimulatedGateway& gateway, bool is_read_only = false);
   // Replaces the present burst of `gateway`.
   void start_burst(const SimulatedGateway& gateway, size_t request_count, double write_probability);
 

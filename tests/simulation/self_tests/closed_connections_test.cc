@@ -48,10 +48,11 @@ TEST_F(ClosedConnection, WriteMayTakeEffectWhileItsSuccessorWaits) {
   EXPECT_FALSE(is_permitted(history));
 }
 
-TEST_F(ClosedConnection, DisconnectRequestOrdersOnlyItsGatewayUntilItExpires) {
+TEST_F(ClosedConnection, DisconnectRequestOrdersOnlyWritesAndItsGatewayUntilItExpires) {
   connections[kClosed].expiry_time = 50;
   EXPECT_FALSE(may_take_effect_after({kRead, 0, {0}, 20, 21, "a", kLater}));
-  EXPECT_TRUE(may_take_effect_after({kWrite, 0, {2}, 20, 21, "b", kLater}));
+  EXPECT_TRUE(may_take_effect_after({kRead, 0, {0}, 20, 21, "b", kLater}));
+  EXPECT_FALSE(may_take_effect_after({kWrite, 0, {2}, 20, 21, "b", kLater}));
   EXPECT_FALSE(may_take_effect_after({kWrite, 0, {2}, 60, 61, "b", kLater}));
 }
 

@@ -333,6 +333,35 @@ TEST_F(AbortedWrite, SealOfAMinorityDoesNotAbortAValueThatIsReadLater) {
   for (int round = 0; round < 8; ++round) EXPECT_EQ(read_block(sealer, kBlock), 2);
 }
 
+TEST_F(AbortedWrite, SealOfADroppedMemberDoesNotAbortAValueThatWasRead) {
+  create_shard(3, 1);
+  Gateway& writer = add_gateway();
+  commit_value(writer, 1);
+  write_only_to_first_server(writer, 2);
+  for (const size_t index : {1, 2}) fill_seal_space(index);
+  Gateway& sealer = add_gateway();
+  cut_links(sealer, {0});
+  start_write(sealer, kProbeBlock, 3);
+  ASSERT_TRUE(simulation.wait_until([&] { return sealer.context.fence_count == 2; }, 10s));
+  sealer.process.pause();
+  stop_server(3);
+  for (const size_t index : {1, 2})
+    ASSERT_OK(simulation.run_task(servers[index].instance->store->commit_metadata({{"filler"}})));
+  proto::ShardConfig without_standby = replication::renew_config(config);
+  without_standby.clear_standbys();
+  without_standby.set_has_dropped_member(true);
+  commit_config(without_standby);
+  simulation.get_network().reset_connections(writer.process);
+  simulation.get_network().reset_connections(sealer.process);
+  simulation.advance_time(1s);
+  ASSERT_EQ(read_block(add_gateway(), kBlock), 2);
+
+  start_server(3);
+  commit_config(replication::set_standbys(config, make_members({3})));
+  simulation.advance_time(1s);
+  EXPECT_EQ(read_block(add_gateway(), kBlock), 2);
+}
+
 TEST_F(AbortedWrite, SealThatNoMemberHasStoredDoesNotAbortAValueThatIsReadInTheSameConfig) {
   create_shard(3, 1);
   Gateway& writer = add_gateway();
@@ -610,23 +639,6 @@ TEST_P(PartlyStoredWrite, SucceedsAfterTheSettlementOfAReaderThatReachesEveryMem
   ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
   EXPECT_OK(*writer.started_write_status);
   EXPECT_EQ(read_block(writer, 0), 2);
-}
-
-using KnownIssueOfDeposedWriter = ShardFixture;
-
-TEST_F(KnownIssueOfDeposedWriter, SecondSettlementOfAReaderClosesTheConnection) {
-  create_shard(3, 1);
-  Gateway& writer = add_gateway();
-  ASSERT_OK(write_blocks(writer, 0, 1));
-  servers[2].process.pause();
-  const simulation::PartitionId partition = cut_links(writer, {0, 1, 2, 3});
-  start_write(writer, 0, 2);
-  ASSERT_EQ(read_block(add_gateway(), 0), 1);
-  servers[2].process.resume();
-  simulation.advance_time(10s);
-  simulation.get_network().heal(partition);
-  ASSERT_TRUE(simulation.wait_until([&] { return writer.started_write_status.has_value(); }, 20s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_OK(*writer.started_write_status), "ABORTED");
 }
 
 TEST_F(AbortedWrite, MembersReleaseTheirVersionsOnceTheSealsAreDropped) {

@@ -288,7 +288,7 @@ TEST_F(Takeover, NewOwnerDoesNotWaitForAWriteThatOnlyAStalledDiskHolds) {
 TEST_F(Takeover, IdleOwnerOverwritesVoidVersionsAndDropsTheSeal) {
   abandon_write_on_one_replica();
   ASSERT_EQ(read_block(add_gateway(), 0), 1);
-  const auto has_seal = [&] { return !servers[0].instance->store->list_metadata("replication/seals/").empty(); };
+  const auto has_seal = [&] { return has_seal_record(0); };
   ASSERT_TRUE(has_seal());
   servers[2].process.resume();
   ASSERT_TRUE(simulation.wait_until([&] { return !has_seal(); }, 20s));

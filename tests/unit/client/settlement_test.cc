@@ -400,7 +400,10 @@ class IncompleteBlock : public SettlementTest, public testing::WithParamInterfac
  protected:
   // Returns the gateway that has stored a crashed gateway's `value` again on servers 0 and 1.
   Gateway& settle_on_bare_majority(uint8_t value) {
+    // A writer that registers would send nothing without a write quorum.
+    const uint32_t cluster_version = std::exchange(protocol_version, 0);
     Gateway& writer = add_gateway();
+    protocol_version = cluster_version;
     cut_links(writer, {2});
     start_write(writer, kDeferredBlock, value);
     simulation.advance_time(2s);
@@ -451,6 +454,7 @@ TEST_P(IncompleteBlock, WatermarkOfAFenceIsNotStoredBeforeItsSeal) {
   fence.set_epoch(epoch);
   fence.set_owner_id(1);
   fence.set_is_forced(true);
+  fence.set_registers_writers(true);
   *fence.mutable_config() = config;
   *fence.mutable_commit_state() = state.to_message();
   ASSERT_TRUE(simulation.run_task(endpoint.call(address, fence, 1s))->is_granted());
@@ -525,7 +529,7 @@ TEST_F(SettlementTest, AbandonedTrimIsOverwrittenInShortStepsAndKeepsTheHoles) {
     simulation.advance_time(100ms);
   }
   EXPECT_LT(longest_read / 1ms, 800);
-  EXPECT_THAT(servers[1].instance->store->list_metadata("replication/seals/"), testing::IsEmpty());
+  EXPECT_FALSE(has_seal_record(1));
   EXPECT_LT(servers[1].get_status().used_bytes, kVolumeBytes / 8);
   EXPECT_EQ(read_block(owner, kBlockCount - kStride), 1);
 }

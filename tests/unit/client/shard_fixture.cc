@@ -16,8 +16,10 @@ constexpr size_t kServerCount = 8;
 
 Address get_address(const simulation::SimulatedProcess& process) { return process.get_name() + ":1"; }
 
-std::unique_ptr<rpc::Endpoint> make_endpoint(simulation::SimulatedProcess& process) {
-  return *rpc::create_endpoint(process, {rpc::ClusterSecret("0123456789abcdef"), get_address(process)});
+std::unique_ptr<rpc::Endpoint> make_endpoint(simulation::SimulatedProcess& process, uint32_t protocol_version) {
+  auto endpoint = *rpc::create_endpoint(process, {rpc::ClusterSecret("0123456789abcdef"), get_address(process)});
+  endpoint->raise_cluster_protocol_version(protocol_version);
+  return endpoint;
 }
 
 VolumeMap make_volume_map(uint64_t size_bytes) {
@@ -37,7 +39,7 @@ Buffer make_blocks(uint8_t value, uint64_t block_count) {
 
 ShardFixture::Gateway::Gateway(simulation::SimulatedProcess& process, ShardFixture& fixture)
     : process(process),
-      endpoint(make_endpoint(process)),
+      endpoint(make_endpoint(process, fixture.protocol_version)),
       context(process, *endpoint),
       pool(std::make_shared<PoolSession>(context, fixture.make_layout(),
                                          [&fixture](const proto::LayoutSelection&) -> Task<Result<proto::PoolLayout>> {
@@ -68,7 +70,7 @@ void ShardFixture::start_server(size_t index, std::optional<Incarnation> incarna
   if (server.process.is_crashed()) server.process.restart();
   Server::Instance& instance = server.instance.emplace();
   instance.incarnation = incarnation.value_or(simulation.get_random().draw_id<Incarnation>());
-  instance.endpoint = make_endpoint(server.process);
+  instance.endpoint = make_endpoint(server.process, protocol_version);
   instance.shaper = shaper::make_shaper(server.process, server.device, declared_profile);
   instance.shaper->set_share(kPoolId, {50'000, 10ms});
   instance.store = *simulation.run_task(store::open_store(server.process, instance.shaper->get_metered_device(), {}));
@@ -98,6 +100,16 @@ void ShardFixture::make_writes_irreversible(size_t index) {
   store::Store& store = *servers[index].instance->store;
   store.release_versions({servers[index].grant_id, volume_id}, {});
   ASSERT_OK(simulation.run_task(store.commit_metadata({{"absent key"}})));
+}
+
+bool ShardFixture::has_seal_record(size_t server_index) const {
+  return std::ranges::any_of(servers[server_index].instance->store->list_metadata("replication/seals/"),
+                             [](const auto& entry) {
+                               proto::CommitState stored;
+                               EXPECT_TRUE(stored.ParseFromString(entry.second));
+                               stored.clear_last_writer();
+                               return stored.ByteSizeLong() > 0;
+                             });
 }
 
 void ShardFixture::rejoin_server(size_t index) {

@@ -82,6 +82,8 @@ class ShardFixture : public testing::Test {
   void corrupt_blocks(size_t server_index, uint8_t value);
   void fill_store(size_t server_index, uint64_t free_block_count = 0);
   void free_store(size_t server_index);
+  // Whether the server stores more of a commit state than its last writer.
+  [[nodiscard]] bool has_seal_record(size_t server_index) const;
   simulation::PartitionId cut_links(const Gateway& gateway, const std::vector<size_t>& server_indices);
 
   Status write_blocks(Gateway& gateway, uint64_t block, uint8_t value, uint64_t block_count = 1);
@@ -95,8 +97,9 @@ class ShardFixture : public testing::Test {
   uint64_t device_bytes = 32 * kMiB;  // Of the servers of create_shard().
   DeviceProfile declared_profile{100'000, 1e9, 200us};
   uint64_t target_iops = 10'000;
-  Status layout_status;   // An error replaces the answers to layout requests.
-  VolumeId volume_id{1};  // Of the next gateway.
+  Status layout_status;                                    // An error replaces the answers to layout requests.
+  VolumeId volume_id{1};                                   // Of the next gateway.
+  uint32_t protocol_version = rpc::kGatedProtocolVersion;  // Of the cluster, as the next process knows it.
   std::deque<Server> servers;
   std::deque<Gateway> gateways;
 

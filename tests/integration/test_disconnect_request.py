@@ -1,0 +1,63 @@
+"""The writes that a client leaves behind NBD_CMD_DISC complete, but replace no later write (docs/clients.md)."""
+
+import os
+import socket
+
+import nbd
+import pytest
+
+from harness.blocks import MIB, make_block, make_blocks, poll_requests, read_blocks, write_blocks
+from harness.fleet import Fleet
+
+
+def shut_down_socket(handle: nbd.NBD, direction: int) -> None:
+    with socket.socket(fileno=os.dup(handle.aio_get_fd())) as connection:
+        connection.shutdown(direction)
+
+
+@pytest.mark.parametrize("has_later_write", [False, True])
+def test_write_of_a_closed_socket(loopback_fleet: Fleet, has_later_write: bool) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(rack_count=3)
+    export_name = fleet.create_volume("db")
+    fleet.add_gateway("second", name="second")
+    handle = fleet.connect_volume(export_name)
+    assert write_blocks(handle, 1, [0]) == {0: 1}
+    fleet.pause_processes("gateway")
+    handle.aio_pwrite(make_block(2, 0), 0)
+    handle.aio_disconnect()
+    shut_down_socket(handle, socket.SHUT_RDWR)
+    successor = fleet.connect_volume(export_name, "second")
+    assert read_blocks(successor, [0]) == {0: 1}
+    if has_later_write:
+        assert write_blocks(successor, 3, [0]) == {0: 3}
+    fleet.resume_processes("gateway")
+    # A later connection of the first gateway waits for the closed one.
+    assert read_blocks(fleet.connect_volume(export_name), [0]) == {0: 3 if has_later_write else 2}
+
+
+def test_client_that_awaits_its_reply_overwrites_another_gateway(loopback_fleet: Fleet) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(rack_count=3)
+    export_name = fleet.create_volume("db")
+    fleet.add_gateway("second", name="second")
+    handle = fleet.connect_volume(export_name)
+    assert write_blocks(fleet.connect_volume(export_name, "second"), 1, [0]) == {0: 1}
+    fleet.pause_processes("gateway")
+    cookie = handle.aio_pwrite(make_block(2, 0), 0)
+    handle.aio_disconnect()
+    shut_down_socket(handle, socket.SHUT_WR)
+    fleet.resume_processes("gateway")
+    poll_requests(handle, 30)
+    assert handle.aio_command_completed(cookie)
+
+
+def test_write_waits_for_its_rate_limit_beyond_the_grace_period(loopback_fleet: Fleet) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(rack_count=3)
+    export_name = fleet.create_volume("db")
+    fleet.cli.run("volume", "set", export_name, "--max-bandwidth=1MiB/s")
+    handle = fleet.connect_volume(export_name)
+    cookie = handle.aio_pwrite(make_blocks(1, 0, 15 * MIB), 0)
+    handle.shutdown()
+    assert handle.aio_command_completed(cookie)

@@ -158,12 +158,13 @@ def test_token_of_a_pool_sees_no_name_in_another_pool(fleet: Fleet) -> None:
         HttpClient(address, fleet.cli.run("secret", "token", "--pool", name).strip()) for name in ("acme", "other")
     )
     for pool_name in ("acme", "other"):
-        fleet.cli.run("pool", "set", pool_name, "--capacity=160MiB")
-    fleet.cli.run("volume", "resize", "acme/disk", "--size=128MiB")
+        fleet.cli.run("pool", "set", pool_name, "--capacity=80MiB")
+    fleet.cli.run("volume", "resize", "acme/disk", "--size=64MiB")
     fill_range(fleet.connect_volume("acme/disk"), 1)
     fleet.cli.run("snapshot", "create", "acme/disk@base")
+    # The limit slows the flattening to 2 minutes. The snapshot precedes its end, and so needs the source for good.
+    fleet.cli.run("volume", "set", "acme/disk", "--max-bandwidth=512KiB/s")
     fleet.cli.run("volume", "clone", "acme/disk@base", "other/project")
-    # This precedes the end of the flattening, and so needs the source for good.
     fleet.cli.run("snapshot", "create", "other/project@early")
     assert "other/project" in fleet.cli.run_unchecked("snapshot", "delete", "acme/disk@base").stderr
     for path in ("pools/acme/volumes/disk/snapshots/base", "pools/acme/volumes/disk?force=true"):

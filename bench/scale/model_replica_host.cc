@@ -52,6 +52,7 @@ class ModelReplicaHost final : public replication::ReplicaHost {
   [[nodiscard]] replication::ScrubProgress get_scrub_progress() const override { return {}; }
 
   void set_fence_memory(std::unique_ptr<replication::FenceMemory> /*fences*/) override {}
+  void set_suspended(bool /*is_suspended*/) override {}
   void set_status_listener(std::function<void(PoolId, GrantId)> listener) override { listener_ = std::move(listener); }
 
   [[nodiscard]] std::optional<replication::ReplicaStatus> get_status(GrantId grant_id) const override {

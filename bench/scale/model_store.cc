@@ -39,6 +39,8 @@ class ModelStore final : public Store {
 
   [[nodiscard]] uint64_t get_recovered_position() const override { return 0; }
   void mirror_position(uint64_t* /*mirror*/) override {}
+  Task<Result<uint64_t>> count_index_charge(ObjectId /*object_id*/, BlockRange /*blocks*/) override { co_return 0; }
+  [[nodiscard]] uint64_t get_index_charge(GrantId /*grant_id*/) const override { return 0; }
 
   Task<Status> commit_metadata_for(store::MetadataUse /*use*/, std::vector<MetadataChange> changes) override {
     uint64_t written_bytes = 0;

@@ -27,5 +27,15 @@ the damage from the configs whenever they or the volumes change. Where a shard o
 snapshots would destroy intact ones, so the manager reads the cuts instead. Returning every flattened clone to
 `flattening` was rejected for the same reason: its later snapshots would count as needing a source that may be deleted.
 
-A revived cut whose slot a resize has made live is dropped without clearing. Clearing would race with the tenant's new
-writes, which the history does not lock out, and the config does not record which versions precede the loss.
+## A revived cut whose slot is live
+
+The survivor of a recovery may have missed both the deletion of a snapshot and a resize over its slot. Its old entries
+are then read as live blocks. This is still open. The options below were worked out on paper, and only the last was built.
+
+| Option | Why it is not enough |
+|---|---|
+| Clear the slot, as any cleanup does | It destroys the tenant's writes since the recovery. A volume that 0.5.0 has recovered may have had them for months. |
+| Clear only the versions from before the loss | No config records which those are. The clearing races with the tenant's writes, and reads are wrong until it ends. |
+| Hold the tenant's requests to such addresses until the cleanup | Gateways of 0.5.0 do not, so clearing is still unsafe. Each takeover of a large volume would wait for its control block. |
+| Refuse the resize until every replica has the cleanup | It fails resizes during an outage, and old disks and missed moves remain. |
+| **Drop the cut, and clear nothing that is live** | Chosen. No write is lost. The manager's server runs this cleanup, because a gateway of 0.5.0 would clear the slot. |

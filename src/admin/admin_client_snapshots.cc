@@ -97,6 +97,7 @@ Task<Status> AdminClient::set_snapshot_hold(ExportName name, bool is_held, std::
   request.set_volume_name(name.volume_name);
   request.set_snapshot_id(snapshot->name.snapshot_id);
   request.set_is_held(is_held);
+  request.set_request_id(runtime_.get_random().draw_id<uint64_t>());
   co_return (co_await call_manager(name.pool_name, std::move(request), warning)).status();
 }
 

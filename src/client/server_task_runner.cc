@@ -12,6 +12,7 @@ namespace {
 
 // The last watermarks are sent meanwhile.
 constexpr Duration kIdleTimeout = 5s;
+constexpr Duration kLinkReviewInterval = 1s;
 
 class ServerTaskRunner final : public pool::TaskRunner {
  public:
@@ -38,10 +39,18 @@ class ServerTaskRunner final : public pool::TaskRunner {
                                                         .version = options_.version});
       if (!endpoint.ok()) co_return endpoint.status();
       gateway_.emplace(runtime_, *std::move(endpoint), options_.advertised_address);
+      review_timer_.start_after(kLinkReviewInterval);
     }
     const ScopedIncrement running(task_count_);
     const absl::Cleanup start_timer = [this] { idle_timer_.start_after(kIdleTimeout); };
     co_return co_await (*gateway_->runner.*method)(task);
+  }
+
+  // A task can outlast a rotation of the secret.
+  void review_links() {
+    if (!gateway_) return;
+    gateway_->endpoint->review_links();
+    review_timer_.start_after(kLinkReviewInterval);
   }
 
   struct Gateway {
@@ -59,6 +68,7 @@ class ServerTaskRunner final : public pool::TaskRunner {
   const server::ServerOptions& options_;
   std::optional<Gateway> gateway_;
   size_t task_count_ = 0;
+  Timer review_timer_{runtime_, [this] { review_links(); }};
   Timer idle_timer_{runtime_, [this] {
                       if (task_count_ == 0) gateway_.reset();
                     }};

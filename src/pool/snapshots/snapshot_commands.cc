@@ -10,6 +10,7 @@
 #include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/rollback_commands.h"
 #include "pool/snapshots/snapshot_damage.h"
+#include "pool/state/catalog_commands.h"
 #include "pool/state/retention.h"
 #include "pool/state/volume_allocation.h"
 #include "replication/control_block.h"
@@ -76,6 +77,31 @@ Status add_snapshot(const ReplicatedState& state, VolumeSnapshot snapshot, proto
   snapshot.set_size_bytes(volume.size_bytes());
   *volume.add_snapshots() = std::move(snapshot);
   return absl::OkStatus();
+}
+
+Result<proto::PoolCommand> make_hold_change(const ReplicatedState& state,
+                                            const proto::SetSnapshotHoldRequest& request) {
+  const auto stored = find_named_volume(state, request.volume_name(), std::nullopt);
+  FEDPOOL_RETURN_IF_ERROR(stored.status());
+  proto::PoolCommand command;
+  proto::VolumeLayout& volume = *command.add_volumes() = **stored;
+  const std::string volume_name = format_volume_name(state, volume.name());
+  const auto snapshot =
+      std::ranges::find(*volume.mutable_snapshots(), request.snapshot_id(), &VolumeSnapshot::snapshot_id);
+  if (snapshot == volume.mutable_snapshots()->end())
+    return absl::NotFoundError(fmt::format("volume {} has no snapshot_id={}", volume_name, request.snapshot_id()));
+  if (snapshot->is_held() == request.is_held()) return proto::PoolCommand();
+  FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), volume));
+  if (snapshot->state() != VolumeSnapshot::READY) {
+    return absl::FailedPreconditionError(
+        fmt::format("snapshot {}@{} {}", volume_name, snapshot->name(),
+                    snapshot->state() == VolumeSnapshot::EXPIRED ? "has expired" : "is being created"));
+  }
+  if (request.is_held()) FEDPOOL_RETURN_IF_ERROR(check_not_damaged(state, volume, *snapshot));
+  snapshot->set_is_held(request.is_held());
+  const std::string verb = request.is_held() ? "held" : "released";
+  add_event(command, "snapshot_" + verb, fmt::format("{} snapshot {}@{}", verb, volume.name(), snapshot->name()));
+  return command;
 }
 
 }  // namespace
@@ -208,29 +234,15 @@ Result<proto::PoolCommand> make_delete_command(const ReplicatedState& state,
   return command;
 }
 
+// The request is recorded in any case, so that a late copy of it cannot undo a later one.
 Result<proto::PoolCommand> make_hold_command(const ReplicatedState& state,
                                              const proto::SetSnapshotHoldRequest& request) {
   if (request.has_clone()) return make_foreign_clone_command(state, request);
-  const auto stored = find_named_volume(state, request.volume_name(), std::nullopt);
-  FEDPOOL_RETURN_IF_ERROR(stored.status());
-  proto::PoolCommand command;
-  proto::VolumeLayout& volume = *command.add_volumes() = **stored;
-  const std::string volume_name = format_volume_name(state, volume.name());
-  const auto snapshot =
-      std::ranges::find(*volume.mutable_snapshots(), request.snapshot_id(), &VolumeSnapshot::snapshot_id);
-  if (snapshot == volume.mutable_snapshots()->end())
-    return absl::NotFoundError(fmt::format("volume {} has no snapshot_id={}", volume_name, request.snapshot_id()));
-  if (snapshot->is_held() == request.is_held()) return proto::PoolCommand();
-  FEDPOOL_RETURN_IF_ERROR(check_not_retained(state.get_header().name(), volume));
-  if (snapshot->state() != VolumeSnapshot::READY) {
-    return absl::FailedPreconditionError(
-        fmt::format("snapshot {}@{} {}", volume_name, snapshot->name(),
-                    snapshot->state() == VolumeSnapshot::EXPIRED ? "has expired" : "is being created"));
-  }
-  if (request.is_held()) FEDPOOL_RETURN_IF_ERROR(check_not_damaged(state, volume, *snapshot));
-  snapshot->set_is_held(request.is_held());
-  const std::string verb = request.is_held() ? "held" : "released";
-  add_event(command, "snapshot_" + verb, fmt::format("{} snapshot {}@{}", verb, volume.name(), snapshot->name()));
+  if (is_request_applied(state, request.request_id())) return proto::PoolCommand();
+  Result<proto::PoolCommand> command = make_hold_change(state, request);
+  if (!command.ok() || request.request_id() == 0) return command;
+  *command->mutable_header() = state.get_header();
+  record_request(*command, request.request_id());
   return command;
 }
 

@@ -389,8 +389,11 @@ Task<Status> SnapshotManager::run_cleanup_task(VolumeId volume_id) {
   if (volume->slot_blocks() != 0) {
     // No recovery may bring back a record whose blocks are freed.
     FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_, RackRequirement::kCopies)).status());
-    Status status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/true, kCleanupTimeout);
-    if (!status.ok()) status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/false, kCleanupTimeout);
+    // A gateway of 0.5.0 would clear the slot of a cut that a recovery has brought back, even if it is live by now.
+    const bool may_use_gateway = task.volumes(0).cleaned_revision() >= recovery_revision;
+    Status status = co_await dispatcher_.run_task(task, may_use_gateway, kCleanupTimeout);
+    if (!status.ok() && may_use_gateway)
+      status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/false, kCleanupTimeout);
     if (!status.ok()) (co_await replace_lost_controls(context_, local_runner_, volume_id)).IgnoreError();
     FEDPOOL_CO_RETURN_IF_ERROR(status);
   }

@@ -35,11 +35,11 @@ bool are_slots_counted(const Observations& observations, const proto::ShardRecor
   });
 }
 
-// Whether a replica would lack its headroom even if every report had the confirmed size.
+// Whether the confirmed size alone needs a larger allowance than a replica has.
 bool is_shortage_confirmed(const ReplicatedState& state, const Observations& observations,
                            const proto::ShardRecord& shard) {
   const uint64_t needed_bytes =
-      count_confirmed_slot_bytes(observations, shard) + compute_headroom_bytes(state, shard.shard_index());
+      count_confirmed_slot_bytes(observations, shard) + compute_headroom_bytes(state, shard.shard_index()) / 2;
   return std::ranges::any_of(list_final_replicas(shard), [&](const proto::GrantRecord* replica) {
     const proto::GrantReport* report = observations.find_report(*replica);
     return report != nullptr && report->grant().snapshot_bytes() < needed_bytes;

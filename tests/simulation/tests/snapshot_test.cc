@@ -318,6 +318,18 @@ TEST_F(Snapshots, ThatAreHeldBlockEveryDeletion) {
   EXPECT_OK(delete_snapshot("a", "1"));
 }
 
+TEST_F(Snapshots, StayHeldAfterALateCopyOfAnEarlierRelease) {
+  proto::SetSnapshotHoldRequest release;
+  release.set_pool_id(to_number(pool_id));
+  release.set_volume_name("a");
+  release.set_snapshot_id(create_snapshots({"a@1"}).value().snapshot_id());
+  release.set_request_id(77);
+  ASSERT_OK(cluster.run_task(call_manager(release)));
+  ASSERT_OK(cluster.run_task(admin.set_snapshot_hold({"db", "a", "", "1"}, true)));
+  ASSERT_OK(cluster.run_task(call_manager(release)));
+  EXPECT_TRUE(get_volume("a").snapshots(0).is_held());
+}
+
 TEST_F(Snapshots, HaveAnAllowanceFromBeforeTheCutUntilTheirDeletion) {
   const auto sum_allowances = [&] {
     uint64_t byte_count = 0;
@@ -372,6 +384,23 @@ TEST(SnapshotsInAShardThatLosesWrites, Expire) {
   ASSERT_OK(remove_and_recover(test.cluster, {server.get_name()}));
   EXPECT_EQ(test.get_volume("a").snapshots(0).state(), VolumeSnapshot::EXPIRED);
   EXPECT_OK(test.create_snapshots({"a@2"}));
+}
+
+// A gateway may be of 0.5.0.
+TEST(SnapshotsInAShardThatLosesWrites, AreCleanedByTheServer) {
+  SnapshotCluster test({.rack_count = 3, .servers_per_rack = 2}, {.copy_count = 1, .volume_bytes = 0});
+  ASSERT_OK(test.create_snapshots({"a@1"}));
+  const PollingGateway gateway = test.make_gateway();
+  const proto::PoolLayout layout = test.cluster.get_pool_layout(test.pool_id);
+  const uint32_t shard_index = replication::list_volume_shards(test.get_volume("a")).front();
+  SimulatedServer& server =
+      test.cluster.get_server(layout.shards(static_cast<int>(shard_index)).replicas(0).server().name());
+  test.cluster.retire_server(server);
+  test.cluster.advance_time(20s);
+  ASSERT_OK(remove_and_recover(test.cluster, {server.get_name()}));
+  ASSERT_TRUE(test.wait_for_cleanup());
+  EXPECT_EQ(test.shards.runs.at(1).task.kind(), SnapshotTask::CLEANUP);
+  EXPECT_EQ(test.shards.runs.at(1).runner_name, "server");
 }
 
 TEST_F(Snapshots, DoNotDisturbATenant) {

@@ -1,5 +1,7 @@
 // The data path of snapshots in one shard. The seeds of the focus `snapshots` cover the races.
 
+#include <gtest/gtest-spi.h>
+
 #include "client/history/cut_changes.h"
 #include "client/quorum/quorum_write.h"
 #include "client/snapshot/snapshot_tasks.h"
@@ -549,6 +551,20 @@ TEST_F(SnapshotTest, CutThatARecoveryBringsBackChangesNoLiveBlock) {
   delete_snapshot(gateway, 1);
   EXPECT_TRUE(has_data(0, grown));
   create_snapshot(gateway);
+}
+
+// As above, but the survivor has an entry, at an address that the volume has never written.
+TEST_F(SnapshotTest, KnownIssueEntryThatARecoveryBringsBackIsReadAsALiveBlock) {
+  Gateway& gateway = prepare_shard(3, 1);
+  ASSERT_OK(write_blocks(gateway, kBlock, 2));
+  simulation.advance_time(1s);
+  const BlockRange grown = replication::get_slot_blocks(layout.slot_blocks(), 1, {kBlock, kBlock + 1});
+  layout.set_slot_blocks(4 * layout.slot_blocks());
+  proto::ShardConfig next = replication::renew_config(config);
+  next.set_loss_revision(++revision);
+  commit_config(next);
+  delete_snapshot(gateway, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_data(0, grown)), "has_data");
 }
 
 TEST_F(SnapshotTest, OutdatedCleanupClearsNoBlockThatAResizeHasMadeLive) {

@@ -22,6 +22,7 @@ constexpr Duration kExitPollInterval = 10ms;
 constexpr size_t kIncarnationIndex = 0;
 constexpr size_t kPositionIndex = 1;
 constexpr size_t kVerdictIndex = 2;
+constexpr size_t kFinishedPositionIndex = 3;  // Zero after a process of version 0.5.0 or earlier.
 
 enum Verdict : uint64_t { kUnknown, kConfirmed, kRolledBack, kRecordTrusted };
 
@@ -77,14 +78,18 @@ Task<> RollbackDetector::start() {
   HostMemory& memory = *memory_;
   const proto::DiskHistory previous = load_history(store_);
   const uint64_t position = store_.get_recovered_position();
-  const bool is_behind_memory = is_behind_mirror(previous, position, memory[kIncarnationIndex], memory[kPositionIndex]);
+  // A disk that lacks only changes which were never reported as durable is not old, but continues no process either.
+  const uint64_t finished_position =
+      memory[kFinishedPositionIndex] != 0 ? memory[kFinishedPositionIndex] : memory[kPositionIndex];
+  const bool is_behind_memory = is_behind_mirror(previous, position, memory[kIncarnationIndex], finished_position);
+  const bool lacks_commit = is_behind_mirror(previous, position, memory[kIncarnationIndex], memory[kPositionIndex]);
   const bool is_behind_record = is_behind_mirror(previous, position, record_.incarnation(), record_.position()) &&
                                 !FEDPOOL_PLANTED_BUG("server.ignore_host_record");
   // A process that could not open the memory, such as one of another user, is known only to the record.
   const bool is_memory_outdated =
       is_behind_record || (previous.keeps_host_record() && record_.incarnation() != 0 &&
                            !is_among_newest(previous, kMaxHistoryLength, record_.incarnation()));
-  const bool is_continued = !is_behind_memory && !is_memory_outdated && is_latest_in_boot(previous);
+  const bool is_continued = !lacks_commit && !is_behind_memory && !is_memory_outdated && is_latest_in_boot(previous);
   const bool is_old = !is_continued && (is_behind_memory || is_behind_record || record_.is_rolled_back());
   if (is_continued) {
     FEDPOOL_COVER("server.disk_continued");
@@ -103,13 +108,14 @@ Task<> RollbackDetector::start() {
   const bool is_match = memory[kVerdictIndex] == kUnknown && matches_host_record(previous);
   memory[kIncarnationIndex] = is_continued ? previous.incarnations(0) : 0;
   record_.set_record_id(choose_host_record_id(previous, is_continued));
-  has_lost_host_record_ = previous.host_record_id() != 0 && previous.host_record_id() != record_.record_id();
+  const bool has_other_record = previous.host_record_id() != 0 && previous.host_record_id() != record_.record_id();
   extend_history(previous, is_continued, is_match);
-  if (is_old || has_lost_host_record_) exclude_earlier_incarnations(history_);
+  if (is_old || has_other_record) exclude_earlier_incarnations(history_);
   update_evidence();
 
   // The next commit may make an old disk match the record, and claims that a record exists, so the record comes first.
   store_.mirror_position(&memory[kPositionIndex]);
+  store_.mirror_finished_position(&memory[kFinishedPositionIndex]);
   writer_.start_writes([this] { return update_record(); }, [this] { history_commits_.spawn(save_history()); });
   co_await sync_host_record();
   co_await save_history();
@@ -127,6 +133,8 @@ Status RollbackDetector::confirm_disk() {
   update_evidence();
   return absl::OkStatus();
 }
+
+bool RollbackDetector::has_lost_host_record() const { return std::ranges::count(history_.address_checksums(), 0) > 0; }
 
 bool RollbackDetector::has_untrusted_match() const {
   return (*memory_)[kVerdictIndex] == kUnknown && !evidence_.matched_incarnations().empty();

@@ -44,8 +44,8 @@ class RollbackDetector {
   // The reference stays valid, and follows confirm_disk() and trust_host_record().
   [[nodiscard]] const proto::DiskEvidence& get_evidence() const { return evidence_; }
   [[nodiscard]] bool has_host_record() const { return writer_.get_status().ok(); }
-  // Whether this start has found the disk without the host record that it had.
-  [[nodiscard]] bool has_lost_host_record() const { return has_lost_host_record_; }
+  // Whether a start in the history has found the disk without the host record that it had, or old.
+  [[nodiscard]] bool has_lost_host_record() const;
   // See proto::ServerRef.
   [[nodiscard]] uint32_t get_host_record_id() const { return record_.record_id(); }
   [[nodiscard]] bool is_renamed() const { return history_.is_renamed(); }
@@ -75,7 +75,6 @@ class RollbackDetector {
   proto::DiskHistory history_;
   proto::HostRecord record_;
   proto::DiskEvidence evidence_;
-  bool has_lost_host_record_ = false;
   HostRecordWriter writer_;
   TaskScope history_commits_;
 };

@@ -70,6 +70,7 @@ class DeviceStore final : public Store {
   [[nodiscard]] bool is_newly_formatted() const override { return is_newly_formatted_; }
   [[nodiscard]] uint64_t get_recovered_position() const override { return state_->recovered_position; }
   void mirror_position(uint64_t* mirror) override { pipeline_.mirror_position(mirror); }
+  void mirror_finished_position(uint64_t* mirror) override { pipeline_.mirror_finished_position(mirror); }
 
   Task<Status> write_blocks(BlockWrite write) override {
     FEDPOOL_CO_RETURN_IF_ERROR(validate_write(write));

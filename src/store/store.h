@@ -60,6 +60,8 @@ class Store : public BlockStore, public MetadataStore {
   [[nodiscard]] virtual uint64_t get_recovered_position() const = 0;
   // Each later commit stores its journal position in `*mirror` before it completes. `mirror` must outlive the store.
   virtual void mirror_position(uint64_t* mirror) = 0;
+  // The same for the latest commit with a change that has finished, which may first wait for a confirmation.
+  virtual void mirror_finished_position(uint64_t* mirror) = 0;
 };
 
 struct StoreLabel {

@@ -172,8 +172,8 @@ void CommitPipeline::complete_commits() {
     const Commit& last = commits_[index++];
     if (!last.layout) continue;
     complete_tail(last);
-    for (const uint64_t number = last.layout->mark.number; index > 0; --index, commits_.pop_front()) {
-      apply_commit(commits_.front(), number);
+    for (const auto mark = last.layout->mark; index > 0; --index, commits_.pop_front()) {
+      apply_commit(commits_.front(), mark.number, mark.end_position);
     }
   }
 }
@@ -453,7 +453,7 @@ void CommitPipeline::complete_tail(const Commit& commit) {
   }
 }
 
-void CommitPipeline::apply_commit(Commit& commit, uint64_t commit_number) {
+void CommitPipeline::apply_commit(Commit& commit, uint64_t commit_number, uint64_t end_position) {
   for (Change& change : commit.changes) {
     const std::optional<GrantId> grant_id = find_grant_id(change.record);
     if (failure_.ok()) apply_change(change, commit_number);
@@ -461,7 +461,7 @@ void CommitPipeline::apply_commit(Commit& commit, uint64_t commit_number) {
     const uint64_t awaited_number = change.completion->needs_confirmation ? last_tearable_number_ : 0;
     awaited_number_ = std::max(awaited_number_, awaited_number);
     if (awaited_number > confirmed_number_) change.report_awaiting_tail();
-    applied_changes_.push_back({awaited_number, std::move(change.completion), grant_id});
+    applied_changes_.push_back({awaited_number, std::move(change.completion), grant_id, end_position});
   }
   resolver_.remove_pending(commit.changes.size());
 }
@@ -492,6 +492,8 @@ void CommitPipeline::finish_confirmed_changes() {
     const bool is_next = waiting_grant_ids.empty() || (change.grant_id && !waiting_grant_ids.contains(std::nullopt) &&
                                                        !waiting_grant_ids.contains(change.grant_id));
     if (is_next && is_confirmed(change)) {
+      finished_position_ = std::max(finished_position_, change.end_position);
+      if (finished_position_mirror_ != nullptr) *finished_position_mirror_ = finished_position_;
       change.completion->finish(failure_);
     } else {
       waiting_grant_ids.insert(change.grant_id);

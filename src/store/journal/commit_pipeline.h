@@ -41,6 +41,7 @@ class CommitPipeline {
   bool defer_release(const ReleaseRecord& record);
   [[nodiscard]] uint64_t get_max_record_bytes() const { return journal_.get_capacity_bytes(); }
   void mirror_position(uint64_t* mirror) { position_mirror_ = mirror; }
+  void mirror_finished_position(uint64_t* mirror) { finished_position_mirror_ = mirror; }
 
   BlockReader& get_block_reader() { return reader_; }
   PageLoader& get_page_loader() { return loader_; }
@@ -59,6 +60,7 @@ class CommitPipeline {
     uint64_t commit_number;  // A later tail must confirm this commit.
     CompletionPtr completion;
     std::optional<GrantId> grant_id;  // Of the changed object.
+    uint64_t end_position;            // Of its commit.
   };
 
   const WriteBackCache& get_cache() { return write_back_.get_cache(); }
@@ -97,7 +99,7 @@ class CommitPipeline {
   Task<> run_write(Commit& commit, DeviceWrite write);
   void complete_tail(const Commit& commit);
   void confirm_commits(const CommitLayout& layout);
-  void apply_commit(Commit& commit, uint64_t commit_number);
+  void apply_commit(Commit& commit, uint64_t commit_number, uint64_t end_position);
   void finish_confirmed_changes();
   void apply_change(Change& change, uint64_t commit_number);
   void handle_link(const WriteRecord& link);
@@ -140,6 +142,8 @@ class CommitPipeline {
   TimePoint tail_deadline_;              // The same while lacks_tail().
   Status failure_;
   uint64_t* position_mirror_ = nullptr;
+  uint64_t* finished_position_mirror_ = nullptr;
+  uint64_t finished_position_ = 0;
 
   // Reused to avoid allocations.
   std::vector<DeviceWrite> writes_;

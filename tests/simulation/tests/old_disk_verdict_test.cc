@@ -73,5 +73,23 @@ TEST_F(OldDiskVerdict, NoLaterConfirmationCoversAnIncarnationBeforeTheRollback) 
   EXPECT_FALSE(continues_incarnation(evidence, incarnation));
 }
 
+TEST_F(OldDiskVerdict, DiskThatLacksOnlyAnUnacknowledgedWriteIsUnverifiedButNotOld) {
+  voter_->get_device().get_options().min_latency = voter_->get_device().get_options().max_latency = 1ms;
+  store::Store& store = voter_->get_instance()->get_store();
+  const DiskImage image = voter_->get_device().get_image();
+  const Buffer data = Buffer::copy_from(make_block(2));
+  store::BlockWrite write{{GrantId{1}, VolumeId{1}}, {0, 1}, {1, 1}, data, compute_block_checksums(data)};
+  write.is_only_copy = true;
+  bool is_durable = false;
+  write.handle_durable = [&] { is_durable = true; };
+  voter_->get_tasks().spawn([&]() -> Task<> { ADD_FAILURE() << co_await store.write_blocks(write); });
+  ASSERT_TRUE(cluster_.wait_until([&] { return is_durable; }, 1s, 50us));
+  voter_->crash();
+  voter_->get_device().restore_image(image);
+  const proto::DiskEvidence& evidence = start_voter();
+  EXPECT_FALSE(evidence.is_rolled_back());
+  EXPECT_EQ(evidence.continued_incarnations_size(), 1);
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -89,7 +89,7 @@ def expect_nbd_refusal(fleet: Fleet, gateway_name: str) -> None:
 
 
 @pytest.mark.parametrize("destination_name", ["destination", "source"])
-@pytest.mark.parametrize("is_exclusive", [True])
+@pytest.mark.parametrize("is_exclusive", [False, True])
 def test_source_does_not_replay_its_write(
     fleet: Fleet, guest: FrontEnd, destination_name: str, is_exclusive: bool
 ) -> None:

@@ -301,7 +301,8 @@ class AdminClient {
   Task<Result<SnapshotInfo>> get_snapshot(ExportName name);
   // Sorted by volume name, and then oldest first. An empty `volume_name` stands for all.
   Task<Result<std::vector<SnapshotInfo>>> list_snapshots(std::string pool_name, std::string volume_name = "");
-  Task<Status> delete_snapshot(ExportName name, std::string* warning = nullptr);
+  // See proto::DeleteSnapshotRequest for `is_forced`.
+  Task<Status> delete_snapshot(ExportName name, std::string* warning = nullptr, bool is_forced = false);
   // Joins a rollback to the same snapshot that is in progress.
   Task<Result<proto::VolumeRollback>> roll_back_volume(ExportName name, RollbackOptions options = {},
                                                        std::string* warning = nullptr);

@@ -81,10 +81,11 @@ Task<Result<std::vector<SnapshotInfo>>> AdminClient::list_snapshots(std::string 
   co_return make_snapshot_infos(*layout);
 }
 
-Task<Status> AdminClient::delete_snapshot(ExportName name, std::string* warning) {
+Task<Status> AdminClient::delete_snapshot(ExportName name, std::string* warning, bool is_forced) {
   const Result<SnapshotInfo> snapshot = co_await get_snapshot(name);
   if (!snapshot.ok()) co_return snapshot.status();
   proto::DeleteSnapshotRequest request;
+  request.set_is_forced(is_forced);
   request.set_volume_name(name.volume_name);
   request.set_snapshot_id(snapshot->name.snapshot_id);
   co_return (co_await call_manager(name.pool_name, std::move(request), warning)).status();

@@ -30,8 +30,11 @@ Task<Status> list_snapshots(Session session) {
 
 Task<Status> delete_snapshot(Session session) {
   const ExportName name = get_snapshot_name(session);
-  co_return print_on_success(co_await session.admin.delete_snapshot(name), "Snapshot {} deleted",
-                             name.to_short_string());
+  const bool is_forced = session.arguments.is_enabled("--force");
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await session.admin.delete_snapshot(name, nullptr, is_forced));
+  const bool is_kept = is_forced && (co_await session.admin.get_snapshot(name)).ok();
+  co_return print_on_success(absl::OkStatus(), "Snapshot {} {}", name.to_short_string(),
+                             is_kept ? "damaged" : "deleted");
 }
 
 template <bool kIsHeld>
@@ -75,7 +78,9 @@ CommandGroup make_snapshot_commands() {
             .summary = "Delete a snapshot",
             .details = "This cannot be undone. Its space is freed in the background, and its readers get errors. "
                        "Refused while it is held, or a clone needs it.",
-            .parameters = {name},
+            .parameters = {name,
+                           {.name = "--force",
+                            .help = "If a clone needs it, give up only the shards whose list of snapshots is lost"}},
             .run = run_in_session<delete_snapshot>},
            {.name = "hold",
             .summary = "Protect a snapshot",

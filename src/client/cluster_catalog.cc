@@ -102,7 +102,7 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
   Task<Result<pool::RollbackGrowth>> measure_rollback(const proto::SnapshotTask& task) override {
     const Result<VolumePtr> volume = co_await find_task_volume(task, task.volumes(0));
     if (!volume.ok()) co_return volume.status();
-    co_return co_await client::measure_rollback(**volume, task.volumes(0));
+    co_return co_await client::measure_rollback(*volume, task.volumes(0));
   }
 
   Task<Result<pool::VolumeInspection>> inspect_volume(const proto::SnapshotTask& task) override {

@@ -121,7 +121,7 @@ Description describe_request(const proto::CreateSnapshotRequest& request) {
 }
 
 Description describe_request(const proto::DeleteSnapshotRequest& request) {
-  return fmt::format("snapshot delete volume={} {}", request.volume_name(),
+  return fmt::format("snapshot delete {}volume={} {}", request.is_forced() ? "force=true " : "", request.volume_name(),
                      request.has_snapshot_id() ? fmt::format("snapshot_id={}", request.snapshot_id())
                                                : "snapshot=" + request.snapshot_name());
 }

@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 
 from background_load import repeat_in_background, run_background_load
+from harness.blocks import MIB, fill_range
 from harness.endpoints import HttpClient, add_http_gateway
 from harness.fleet import Fleet
 from harness.waiting import assert_throughout, wait_until
@@ -57,6 +58,24 @@ def test_reaches_every_thread_of_an_idle_gateway(loopback_fleet: Fleet, round_in
         wait_until(lambda api=api: api.send_request("GET", "pools")[0] == 200, f"{name} to accept the token", 10)
         for export_name in export_names:
             fleet.connect_volume(export_name, name).pwrite(b"a", 0)
+
+
+def test_ends_while_a_manager_rolls_a_volume_back(fleet: Fleet) -> None:
+    """The manager's server runs that task through links of its own."""
+    fleet.start_cluster(rack_count=3)
+    handle = fleet.connect_volume(fleet.create_volume("db", "4MiB", iops=1000))
+    fill_range(handle, 1)
+    fleet.cli.run("volume", "set", "db/disk", "--max-iops=1")
+    fleet.cli.run("snapshot", "create", "db/disk@old")
+    handle.trim(4 * MIB, 0)
+    handle.shutdown()
+    command = fleet.cli.start_process(fleet.directory / "rollback.log", "volume", "rollback", "db/disk@old")
+    fleet.cleanup.callback(command.kill)
+    wait_until(lambda: "rollback" in fleet.cli.run_json("volume", "show", "db/disk"), "the start of the rollback")
+    for _ in range(STEP_COUNT):
+        run_rotation_step(fleet)
+    volume = wait_until(lambda: fleet.cli.run_json("volume", "show", "db/disk"), "the servers to load the last step")
+    assert volume["rollback"]["state"] == "copying"
 
 
 def test_is_refused_while_a_server_that_the_operator_cannot_reach_lacks_a_step(fleet: Fleet) -> None:

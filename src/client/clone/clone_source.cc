@@ -30,6 +30,17 @@ Task<Result<Buffer>> CloneSource::read_blocks(BlockRange blocks, const RequestOp
   co_return lost ? add_lost_range(error, *lost) : error;
 }
 
+Task<Status> CloneSource::check_blocks(BlockRange blocks) {
+  blocks.end = std::min(blocks.end, get_size_bytes() / kBlockBytes);
+  if (blocks.begin >= blocks.end) co_return absl::OkStatus();
+  Status status;
+  if (!snapshot_) status = co_await ensure_open();
+  if (status.ok()) status = co_await snapshot_->check_blocks(blocks);
+  if (!absl::IsNotFound(status)) co_return status;
+  co_return absl::DataLossError(fmt::format("the snapshot inherits blocks that its source has lost, among {} to {}",
+                                            blocks.begin, blocks.end - 1));
+}
+
 Task<Result<Buffer>> CloneSource::read_inherited(StoredBlocks stored, uint64_t first_volume_block,
                                                  RequestOptions options) {
   // The clone's budget buys nothing in another pool.

@@ -35,6 +35,8 @@ class CloneSource {
   // Returns a nonempty prefix of `extents`, which start at `offset`, with the source's kinds in place of kInherited.
   // The blocks of a snapshot that is gone count as data.
   Task<Result<std::vector<KindExtent>>> resolve_kinds(uint64_t offset, std::vector<KindExtent> extents);
+  // As StripedSnapshot::check_blocks(), for any blocks of the clone.
+  Task<Status> check_blocks(BlockRange blocks);
 
  private:
   Task<Status> ensure_open();

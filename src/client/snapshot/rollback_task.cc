@@ -114,6 +114,19 @@ class RollbackTask {
     co_return absl::OkStatus();
   }
 
+  // Writes nothing.
+  Task<Status> check_changed_blocks(CutVersions cuts) {
+    cuts_ = std::move(cuts);
+    for (uint64_t offset = 0; offset < snapshot_.get_size_bytes();) {
+      std::vector<BlockRange> changes;
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await list_changes(offset, changes));
+      FEDPOOL_CO_RETURN_IF_ERROR(
+          co_await run_until_failure(runtime_, changes.size(), kMaxConcurrentParts,
+                                     [&](size_t index) { return snapshot_.check_blocks(changes[index]); }));
+    }
+    co_return absl::OkStatus();
+  }
+
  private:
   Task<Status> repeat_until_success(std::function<Task<Status>()> operation) {
     const TimePoint deadline = runtime_.get_time() + kRetryTimeout;
@@ -217,13 +230,19 @@ class RollbackTask {
 }  // namespace
 
 // The newest snapshot needs an entry for each block that the rollback changes, unless it has one already.
-Task<Result<pool::RollbackGrowth>> measure_rollback(StripedVolume& volume, const proto::VolumeLayout& layout) {
+Task<Result<pool::RollbackGrowth>> measure_rollback(std::shared_ptr<StripedVolume> shared_volume,
+                                                    const proto::VolumeLayout& layout) {
+  StripedVolume& volume = *shared_volume;
   const ScopedIncrement in_progress = volume.count_request();
   const proto::VolumeSnapshot& target = get_target(layout);
   const proto::VolumeSnapshot& newest = *std::ranges::find(layout.snapshots().rbegin(), layout.snapshots().rend(),
                                                            proto::VolumeSnapshot::READY, &proto::VolumeSnapshot::state);
   const Result<CutVersions> target_cuts = co_await read_cuts(volume, target);
   if (!target_cuts.ok()) co_return target_cuts.status();
+  if (layout.has_source()) {
+    RollbackTask task(shared_volume, layout);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await task.check_changed_blocks(*target_cuts));
+  }
   pool::RollbackGrowth growth;
   const auto add_bytes = [&](BlockRange blocks, pool::ShardBytes& byte_counts, auto count_range) -> Task<Status> {
     if (blocks.empty()) co_return absl::OkStatus();

@@ -7,8 +7,10 @@
 
 namespace fedpool::client {
 
-// As pool::TaskRunner::measure_rollback(), to the snapshot of layout.rollback().
-Task<Result<pool::RollbackGrowth>> measure_rollback(StripedVolume& volume, const proto::VolumeLayout& layout);
+// As pool::TaskRunner::measure_rollback(), to the snapshot of layout.rollback(). Fails with kDataLoss if a clone would
+// have to restore a block that its source has lost.
+Task<Result<pool::RollbackGrowth>> measure_rollback(std::shared_ptr<StripedVolume> shared_volume,
+                                                    const proto::VolumeLayout& layout);
 
 // Fences every shard, and then gives each block that was written since the snapshot its former contents. Sends no
 // write once a member has reported that layout.rollback() is no longer COPYING.

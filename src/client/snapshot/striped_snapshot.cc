@@ -144,6 +144,24 @@ Task<Result<std::vector<AllocationExtent>>> StripedSnapshot::get_allocation(uint
       offset, co_await describe_range(offset, length, &SnapshotReader::locate_blocks));
 }
 
+Task<Status> StripedSnapshot::check_blocks(BlockRange blocks) {
+  while (!blocks.empty()) {
+    const auto extents = co_await describe_range(blocks.begin * kBlockBytes, blocks.size() * kBlockBytes,
+                                                 &SnapshotReader::locate_blocks);
+    if (!extents.ok()) co_return extents.status();
+    for (const KindExtent& extent : *extents) {
+      const BlockRange part{blocks.begin, blocks.begin + extent.length / kBlockBytes};
+      if (extent.kind == EntryKind::kUnreadable)
+        co_return absl::DataLossError(
+            fmt::format("block {} of snapshot_id={} had no intact copy", part.begin, snapshot_id_));
+      if (extent.kind == EntryKind::kInherited)
+        FEDPOOL_CO_RETURN_IF_ERROR(co_await volume_->find_source()->check_blocks(part));
+      blocks.begin = part.end;
+    }
+  }
+  co_return absl::OkStatus();
+}
+
 Task<Result<std::vector<ChangeExtent>>> StripedSnapshot::get_changes(uint64_t base_snapshot_id, uint64_t offset,
                                                                      uint64_t length) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));

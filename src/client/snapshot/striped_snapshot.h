@@ -34,6 +34,8 @@ class StripedSnapshot final : public Snapshot {
                                                       uint64_t length) override;
   // Returns an empty buffer for zeros. The request is that of a clone, which has passed the limits and the windows.
   Task<Result<Buffer>> read_for_clone(BlockRange blocks, RequestOptions options);
+  // Fails as a read of `blocks` would if the snapshot or a source is known to have lost one. Transfers no data.
+  Task<Status> check_blocks(BlockRange blocks);
 
  private:
   using LocationLister = std::function<Task<Result<Locations>>(SnapshotReader&, BlockRange)>;

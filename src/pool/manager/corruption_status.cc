@@ -190,7 +190,8 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
   if (!lost_control_volumes.empty()) {
     reasons.push_back({proto::POOL_STATE_UNAVAILABLE,
                        fmt::format("writes wait and snapshots fail reads, because a shard's list of snapshots has no "
-                                   "intact copy; end the disk fault, or delete every snapshot of these volumes: {}",
+                                   "intact copy; end the disk fault, or delete every snapshot of these volumes, the "
+                                   "sources of clones last and with --force: {}",
                                    format_name_list(lost_control_volumes, kMaxListedRanges))});
   }
   if (!lost_entries.is_empty()) {

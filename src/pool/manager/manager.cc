@@ -214,6 +214,7 @@ void Manager::add_health(proto::PoolStatus& status, const ShardScan& scan) const
   lifecycle_.add_health(status);
   if (context_.needs_recovery() || context_.state.get_phase() != proto::PoolHeader::ACTIVE) return;
   add_shard_health(status, context_.state, context_.observations, scan);
+  if (snapshots_) snapshots_->add_warnings(status);
   const TrafficSummary traffic = traffic_.get_summary(context_.get_time());
   if (traffic.late_count > 0) *status.mutable_late_requests() = traffic_.get_late_requests(context_.get_time());
   add_traffic(status, traffic);

@@ -199,8 +199,10 @@ Result<proto::PoolCommand> make_foreign_clone_command(const ReplicatedState& sta
   VolumeSnapshot& snapshot =
       *std::ranges::find(*volume.mutable_snapshots(), request.snapshot_id(), &VolumeSnapshot::snapshot_id);
   const proto::ForeignClone& clone = request.clone();
-  for (const proto::ForeignClone& other : snapshot.foreign_clones()) {
-    if (other.pool_id() == clone.pool_id() && other.volume_id() == clone.volume_id()) return proto::PoolCommand();
+  for (proto::ForeignClone& other : *snapshot.mutable_foreign_clones()) {
+    if (other.pool_id() != clone.pool_id() || other.volume_id() != clone.volume_id()) continue;
+    // The earlier request for this volume_id may have created no clone.
+    return std::exchange(*other.mutable_name(), clone.name()) == clone.name() ? proto::PoolCommand() : command;
   }
   int clone_count = 0;
   for (const VolumeSnapshot& other : volume.snapshots()) clone_count += other.foreign_clones_size();

@@ -14,6 +14,20 @@ constexpr Duration kPollInterval = 10s;
 constexpr Duration kReleaseTimeout = 3s;
 constexpr size_t kMaxConcurrentPools = 16;
 
+// Returns the volume_ids of the clones in `pool_id` whose snapshot has lost blocks.
+std::vector<uint32_t> list_damaged_clones(const ReplicatedState& state, PoolId pool_id) {
+  std::vector<uint32_t> volume_ids;
+  for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
+    for (const proto::VolumeSnapshot& snapshot : volume.snapshots()) {
+      if (snapshot.foreign_clones().empty() || check_complete(state, volume, snapshot).ok()) continue;
+      for (const proto::ForeignClone& clone : snapshot.foreign_clones()) {
+        if (PoolId{clone.pool_id()} == pool_id) volume_ids.push_back(clone.volume_id());
+      }
+    }
+  }
+  return volume_ids;
+}
+
 }  // namespace
 
 ForeignCloneMonitor::ForeignCloneMonitor(ManagerContext& context) : context_(context) { tasks_.spawn(poll_pools()); }
@@ -66,6 +80,8 @@ Task<Status> ForeignCloneMonitor::release_for_pool(PoolId pool_id, std::set<uint
     proto::ListIndependentClonesRequest request;
     request.set_pool_id(to_number(pool_id));
     request.mutable_volume_ids()->Add(volume_ids.begin(), volume_ids.end());
+    for (const uint32_t volume_id : list_damaged_clones(context_.state, pool_id))
+      request.add_damaged_volume_ids(volume_id);
     const auto response = co_await manager.call_leader(std::move(request), kReleaseTimeout);
     if (!response.ok()) co_return response.status();
     volume_ids = {response->volume_ids().begin(), response->volume_ids().end()};

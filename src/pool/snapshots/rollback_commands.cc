@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "pool/snapshots/clone_commands.h"
 #include "pool/snapshots/snapshot_commands.h"
 #include "pool/snapshots/snapshot_damage.h"
 #include "pool/state/catalog_commands.h"
@@ -57,7 +56,7 @@ Status start_rollback(const ReplicatedState& state, const proto::RollBackVolumeR
     return absl::FailedPreconditionError(
         fmt::format("snapshot {}/{}@{} has expired", pool_name, volume.name(), snapshot->name()));
   }
-  FEDPOOL_RETURN_IF_ERROR(check_complete(state, volume, *snapshot));
+  FEDPOOL_RETURN_IF_ERROR(check_not_damaged(state, volume, *snapshot));
   if (has_pending_snapshot(volume)) {
     return absl::FailedPreconditionError(
         fmt::format("a snapshot of volume {}/{} is being created; repeat the command once that has ended", pool_name,

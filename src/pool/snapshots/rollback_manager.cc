@@ -171,7 +171,7 @@ void RollbackManager::start_job(VolumeId volume_id, uint64_t request_id, std::op
   job.request_id = request_id;
   job.status = absl::OkStatus();
   job.is_running = true;
-  job.is_prepared = false;
+  job.is_measured = job.is_prepared = false;
   job.task.spawn(run_job(volume_id, job, std::move(request)));
 }
 
@@ -249,7 +249,7 @@ Task<Status> RollbackManager::run_step(VolumeId volume_id, Job& job) {
         current == nullptr || !is_rollback_target_intact(state, *current))
       co_return absl::DataLossError("a recovery has given up blocks of the snapshot");
     // The reservation of an earlier manager is gone. Without one, the allowances still grow with their use.
-    if (job.allowance_bytes.empty()) (co_await reserve_space(job, volume)).IgnoreError();
+    if (!job.is_measured) (co_await reserve_space(job, volume)).IgnoreError();
   }
   FEDPOOL_CO_RETURN_IF_ERROR(co_await runner_.run_task(task));
   co_return co_await context_.log.commit_command([&] {
@@ -265,6 +265,7 @@ Task<Status> RollbackManager::reserve_space(Job& job, const proto::VolumeLayout&
   const proto::SnapshotTask task = make_task(proto::SnapshotTask::ROLLBACK, volume);
   const Result<RollbackGrowth> growth = co_await runner_.measure_rollback(task);
   if (!growth.ok()) co_return growth.status();
+  job.is_measured = true;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_live_space(growth->max_live_bytes));
   if (growth->slot_bytes.empty()) co_return absl::OkStatus();
   uint64_t needed_bytes = 0;

@@ -35,6 +35,7 @@ class RollbackManager {
     uint64_t request_id = 0;
     Status status;  // Why the preparation has failed, or else the latest step.
     bool is_running = true;
+    bool is_measured = false;    // reserve_space() has run.
     bool is_prepared = false;    // It waits for the next request.
     uint64_t poll_count = 0;     // Of the requests before the start.
     TimePoint expiry_time;       // Of a preparation that no request has polled.

@@ -11,7 +11,9 @@ namespace fedpool::pool {
 Task<> run_salvage_tasks(ManagerContext& context, TaskDispatcher& dispatcher, TaskRunner& local_runner);
 
 // Replaces each control block of the volume that has no intact copy, which stops the volume's writes to that shard.
-// Does nothing while the volume has a snapshot, which needs the block if its fault ends.
-Task<Status> replace_lost_controls(ManagerContext& context, TaskRunner& local_runner, VolumeId volume_id);
+// Returns whether there was one. Does nothing while the volume has a snapshot, which needs the block if its fault ends.
+// With `gives_up_sources`, the snapshots that clones need are marked as damaged instead, and any other is an error.
+Task<Result<bool>> replace_lost_controls(ManagerContext& context, TaskRunner& local_runner, VolumeId volume_id,
+                                         bool gives_up_sources = false);
 
 }  // namespace fedpool::pool

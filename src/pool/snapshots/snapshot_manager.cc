@@ -7,6 +7,7 @@
 
 #include "base/backoff.h"
 #include "base/log.h"
+#include "base/name_list.h"
 #include "base/quantity.h"
 #include "base/test_hooks.h"
 #include "pool/manager/change_confirmation.h"
@@ -31,6 +32,7 @@ constexpr Duration kCleanupTimeout = 10min;
 constexpr Duration kMinCleanupRetryDelay = 1s;
 constexpr Duration kMaxCleanupRetryDelay = 1min;
 constexpr size_t kMaxCleanupTaskCount = 16;
+constexpr size_t kMaxListedNameCount = 8;
 // Long enough for the space of a snapshot that has just been deleted.
 constexpr Duration kLimitTimeout = 2s;
 // Long enough for the start of a move.
@@ -194,6 +196,8 @@ Task<> SnapshotManager::expire_snapshots() {
     }
     if (!choose_expiring_snapshot(state, context_.observations)) continue;
     co_await wait_for_cleanups();
+    // Without this, no cleanup runs, so the expiry would free nothing.
+    if (!(co_await confirm_catalog(context_, RackRequirement::kCopies)).ok()) continue;
     co_await sleep_for(context_.server.runtime, kExpiryCheckInterval);
     (co_await commit_change_([&] {
       const std::optional<SnapshotRef> snapshot = choose_expiring_snapshot(state, context_.observations);
@@ -215,7 +219,8 @@ Task<> SnapshotManager::wait_for_cleanups() {
   for (const VolumeId volume_id : VolumeIds(cleaning_ids_)) {
     const auto is_cleaning = [&] {
       const proto::VolumeLayout* volume = state.find_volume(volume_id);
-      return volume != nullptr && volume->cleaned_revision() < revision && needs_cleanup(state, *volume);
+      return volume != nullptr && volume->cleaned_revision() < revision && needs_cleanup(state, *volume) &&
+             !stalled_ids_.contains(volume_id);
     };
     while (is_cleaning() && (context_.get_time() < deadline || !choose_blocking_snapshot(state, context_.observations)))
       co_await sleep_for(context_.server.runtime, kSpacePollInterval);
@@ -247,6 +252,18 @@ ResponseTask<proto::SetSnapshotHoldRequest> SnapshotManager::handle_request(prot
 ResponseTask<proto::DeleteSnapshotRequest> SnapshotManager::handle_request(proto::DeleteSnapshotRequest request) {
   co_await release_snapshots();
   const Status status = co_await commit_change_([&] { return make_delete_command(context_.state, request); });
+  const proto::VolumeLayout* volume = context_.state.find_volume(request.volume_name());
+  if (request.is_forced() && absl::IsFailedPrecondition(status) && volume != nullptr &&
+      context_.server.endpoint.is_version_gate_open()) {
+    const Result<bool> is_replaced = co_await replace_lost_controls(
+        context_, local_runner_, VolumeId{volume->volume_id()}, /*gives_up_sources=*/true);
+    FEDPOOL_CO_RETURN_IF_ERROR(is_replaced.status());
+    proto::DeleteSnapshotRequest::Response response;
+    response.set_warning(
+        "the snapshot is given up where its list had no intact copy. It stays damaged for its clones, "
+        "and expires once they are flattened or deleted");
+    if (*is_replaced) co_return response;
+  }
   // A caller that repeats an unconfirmed deletion takes kNotFound for its confirmation.
   if (!status.ok() && !absl::IsNotFound(status)) co_return status;
   const Confirmation confirmation = co_await confirm_catalog(context_);
@@ -282,6 +299,7 @@ ResponseTask<proto::ListIndependentClonesRequest> SnapshotManager::handle_reques
   proto::ListIndependentClonesRequest::Response response;
   if (request.volume_ids().empty()) co_return response;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await source_holds_.retire_volume_ids(std::ranges::max(request.volume_ids())));
+  for (const uint32_t volume_id : request.damaged_volume_ids()) damaged_clone_ids_.insert(VolumeId{volume_id});
   for (const uint32_t volume_id : request.volume_ids()) {
     const proto::VolumeLayout* volume = context_.state.find_volume(VolumeId{volume_id});
     if (volume == nullptr || !needs_source(context_.state, *volume)) response.add_volume_ids(volume_id);
@@ -290,6 +308,19 @@ ResponseTask<proto::ListIndependentClonesRequest> SnapshotManager::handle_reques
   if (!response.volume_ids().empty())
     FEDPOOL_CO_RETURN_IF_ERROR((co_await confirm_catalog(context_, RackRequirement::kCopies)).status());
   co_return response;
+}
+
+void SnapshotManager::add_warnings(proto::PoolStatus& status) const {
+  std::vector<std::string> names;
+  for (const VolumeId volume_id : damaged_clone_ids_) {
+    const proto::VolumeLayout* volume = context_.state.find_volume(volume_id);
+    if (volume != nullptr && needs_source(context_.state, *volume)) names.push_back(volume->name());
+  }
+  if (names.empty()) return;
+  status.add_warnings(
+      fmt::format("the sources of these clones have lost blocks in other pools, so their snapshots "
+                  "from before the end of the flattening may fail reads: {}",
+                  format_name_list(names, kMaxListedNameCount)));
 }
 
 void SnapshotManager::handle_command(const proto::PoolCommand& command) {
@@ -358,13 +389,17 @@ Task<> SnapshotManager::clean_volume(VolumeId volume_id) {
       return is_cleanup_due(volume_id) ? make_abort_command(context_.state, {volume_id}) : proto::PoolCommand();
     });
     if (status.ok()) status = co_await run_cleanup_task(volume_id);
-    if (status.ok()) continue;
+    if (status.ok()) {
+      stalled_ids_.erase(volume_id);
+      continue;
+    }
     log_warning("pool {}: cannot free the deleted snapshots of volume_id={}: {}", context_.state.get_header().name(),
                 to_number(volume_id), get_message(status));
     co_await sleep_for(context_.server.runtime, context_.server.runtime.get_random().add_jitter(retry_delay));
     retry_delay = std::min(2 * retry_delay, kMaxCleanupRetryDelay);
   }
   cleaning_ids_.erase(volume_id);
+  stalled_ids_.erase(volume_id);
 }
 
 Task<Status> SnapshotManager::run_cleanup_task(VolumeId volume_id) {
@@ -379,6 +414,7 @@ Task<Status> SnapshotManager::run_cleanup_task(VolumeId volume_id) {
   const uint64_t recovery_revision = get_recovery_revision(state, *state.find_volume(volume_id));
   // An unavailable shard must not keep the others from freeing their space.
   const Status verification = co_await verify_volume(volume_id);
+  if (!verification.ok()) stalled_ids_.insert(volume_id);
   // A revision above that of a cut in progress would make the shards refuse the cut.
   const proto::VolumeLayout* volume = state.find_volume(volume_id);
   if (!is_cleanup_due(volume_id) || has_pending_snapshot(*volume) ||
@@ -392,6 +428,7 @@ Task<Status> SnapshotManager::run_cleanup_task(VolumeId volume_id) {
     // A gateway of 0.5.0 would clear the slot of a cut that a recovery has brought back, even if it is live by now.
     const bool may_use_gateway = task.volumes(0).cleaned_revision() >= recovery_revision;
     Status status = co_await dispatcher_.run_task(task, may_use_gateway, kCleanupTimeout);
+    if (!status.ok()) stalled_ids_.insert(volume_id);
     if (!status.ok() && may_use_gateway)
       status = co_await dispatcher_.run_task(task, /*may_use_gateway=*/false, kCleanupTimeout);
     if (!status.ok()) (co_await replace_lost_controls(context_, local_runner_, volume_id)).IgnoreError();

@@ -42,6 +42,8 @@ class SnapshotManager {
   void handle_command(const proto::PoolCommand& command);
   // Call before a deletion that a clone in another pool would prevent.
   Task<> release_snapshots() { return foreign_clones_.release_snapshots(); }
+  // Names the clones whose source in another pool has lost blocks.
+  void add_warnings(proto::PoolStatus& status) const;
   SourceHolds& get_source_holds() { return source_holds_; }
   // Returns once the records show each loss_revision. That also happens without a call.
   Task<Status> expire_damaged_snapshots();
@@ -55,7 +57,7 @@ class SnapshotManager {
   Task<Status> wait_until_below_limit();
   Task<Status> wait_for_allowances(const proto::SnapshotTask& task);
   Task<> expire_snapshots();
-  // Waits for the cleanups that are due now, unless a shard stays short of space.
+  // Waits for the cleanups that are due now, until they fail or a shard stays short of space.
   Task<> wait_for_cleanups();
   // Reacts to the state that this manager has found, and to each later recovery.
   Task<> follow_recoveries();
@@ -76,8 +78,10 @@ class SnapshotManager {
   VolumeIds locked_ids_;
   Condition volumes_unlocked_{context_.server.runtime};
   VolumeIds cleaning_ids_;  // Those with a clean_volume().
+  VolumeIds stalled_ids_;   // Those of which a task has failed.
   size_t cleanup_task_count_ = 0;
   Condition cleanup_task_ended_{context_.server.runtime};
+  VolumeIds damaged_clone_ids_;                      // As the managers of their sources have reported them to this one.
   std::map<uint32_t, uint64_t> recovery_revisions_;  // By shard index, as of the last command.
   // Until follow_recoveries() has started the cleanups, and has searched for damaged snapshots.
   bool has_new_recovery_ = true;

@@ -8,16 +8,30 @@ namespace {
 
 // Outlasts a confirmation that waits for a silent member.
 constexpr Duration kHoldTimeout = 12s;
+// Another volume then takes the volume_id, and the hold is repeated.
+constexpr Duration kCreationDelay = 1s;
 
-Task<Confirmation> send_hold(const ServerContext& server, proto::SetSnapshotHoldRequest request) {
+template <typename Request>
+ResponseTask<Request> send_request(const ServerContext& server, Request request) {
   const PoolId pool_id{request.pool_id()};
   const Result<proto::PoolRef> pool = co_await server.directory.find_pool_by_id(pool_id, /*was_registered=*/false, {});
   if (!pool.ok()) co_return pool.status();
   consensus::LeaderClient manager(server.runtime, server.endpoint, get_group_id(pool_id),
                                   {pool->voters().begin(), pool->voters().end()});
-  const auto response = co_await manager.call_leader(std::move(request), kHoldTimeout);
-  if (!response.ok()) co_return response.status();
-  co_return response->warning();
+  co_return co_await manager.call_leader(std::move(request), kHoldTimeout);
+}
+
+template <typename Request>
+ResponseTask<Request> call_source_manager(const ServerContext& server, Request request) {
+  co_return (co_await run_with_timeout(server.runtime, kHoldTimeout, send_request(server, std::move(request))))
+      .value_or(absl::UnavailableError("its pool does not answer"));
+}
+
+// The caller would take other codes for an unknown outcome.
+Status make_hold_error(const Status& cause) {
+  const bool keeps_code = absl::IsResourceExhausted(cause) || absl::IsNotFound(cause);
+  return {keeps_code ? cause.code() : absl::StatusCode::kFailedPrecondition,
+          "no clone was created, because its snapshot cannot be held: " + get_message(cause)};
 }
 
 }  // namespace
@@ -32,15 +46,23 @@ Task<Confirmation> hold_foreign_source(ManagerContext& context, proto::VolumeLay
   request.mutable_clone()->set_pool_id(header.pool_id());
   request.mutable_clone()->set_volume_id(clone.volume_id());
   request.mutable_clone()->set_name(header.name() + "/" + clone.name());
-  co_return (co_await run_with_timeout(context.server.runtime, kHoldTimeout, send_hold(context.server, request)))
-      .value_or(absl::UnavailableError("its pool does not answer"));
+  const auto response = co_await call_source_manager(context.server, std::move(request));
+  if (!response.ok()) co_return response.status();
+  co_return response->warning();
 }
 
 Task<Confirmation> SourceHolds::create_volume(const proto::CreateVolumeRequest& request,
                                               PoolLog::CommandFactory make_command, CatalogChanger change_catalog) {
   if (request.source().pool_id() == 0) {
-    co_await next_id_mutex_.lock();
+    co_await run_with_timeout(context_.server.runtime, kCreationDelay, next_id_mutex_.lock());
     co_return co_await change_catalog(make_command);
+  }
+  // A pool without a manager must not delay the clones of other pools.
+  if (context_.state.find_volume(request.name()) == nullptr) {
+    proto::ResolveNamesRequest probe;
+    probe.set_pool_id(request.source().pool_id());
+    const Status status = (co_await call_source_manager(context_.server, std::move(probe))).status();
+    if (!status.ok()) co_return make_hold_error(status);
   }
   while (true) {
     Mutex::Guard lock = co_await next_id_mutex_.lock();
@@ -52,12 +74,7 @@ Task<Confirmation> SourceHolds::create_volume(const proto::CreateVolumeRequest& 
     }));
     Confirmation hold = "";
     if (clone) hold = co_await hold_foreign_source(context_, *clone);
-    if (!hold.ok()) {
-      // The caller would take other codes for an unknown outcome.
-      const bool keeps_code = absl::IsResourceExhausted(hold.status()) || absl::IsNotFound(hold.status());
-      co_return Status(keeps_code ? hold.status().code() : absl::StatusCode::kFailedPrecondition,
-                       "no clone was created, because its snapshot cannot be held: " + get_message(hold.status()));
-    }
+    if (!hold.ok()) co_return make_hold_error(hold.status());
     bool lacks_hold = false;
     const Confirmation confirmation = co_await change_catalog([&]() -> Result<proto::PoolCommand> {
       lock.reset();

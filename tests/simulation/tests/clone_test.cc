@@ -377,6 +377,37 @@ TEST_F(ClonesInAnotherPool, EndAChainUntilTheyAreFlattened) {
               has_error(StatusCode::kFailedPrecondition, "needs a source in another pool"));
 }
 
+TEST(ClonesOfAPoolWithoutAManager, DelayNoOtherVolume) {
+  LoadedCluster cluster({.rack_count = 12, .servers_per_rack = 2});
+  admin::AdminClient& admin = cluster.get_admin();
+  const PoolId source_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 10s, .copy_count = 1});
+  const ExportName name{"db", "disk", "", "base"};
+  ASSERT_OK(cluster.run_task(admin.create_snapshots({name}, /*is_expendable=*/false)));
+  const PoolId pool_id =
+      cluster.create_pool({.name = "vms", .capacity_bytes = 16 * kMiB, .iops = 10, .p99 = 10s, .volume_bytes = 0});
+  const std::vector<SimulatedServer*> kept_servers = list_voters(cluster, pool_id);
+  const std::string holder_name = cluster.get_pool_status(source_id).members(0);
+  int stopped_count = 0;
+  for (SimulatedServer* server : list_voters(cluster, source_id)) {
+    if (server->get_name() != holder_name && std::ranges::count(kept_servers, server) == 0 && ++stopped_count <= 3)
+      server->crash();
+  }
+  cluster.advance_time(30s);
+  ASSERT_EQ(cluster.find_manager(source_id), nullptr);
+  TaskScope commands;
+  for (int index = 0; index < 8; ++index) {
+    commands.spawn([&, index]() -> Task<> {
+      EXPECT_THAT(co_await admin.clone_volume(name, "vms", std::to_string(index)),
+                  has_error(StatusCode::kFailedPrecondition, "no clone was created"));
+    });
+  }
+  for (int index = 0; !commands.is_empty(); ++index, cluster.advance_time(1s)) {
+    const TimePoint start_time = cluster.get_simulation().get_time();
+    ASSERT_OK(cluster.run_task(admin.create_volume("vms", fmt::format("plain-{}", index), kBlockBytes)));
+    ASSERT_LT(cluster.get_simulation().get_time() - start_time, 5s);
+  }
+}
+
 class ClonesWithOneCopy : public Clones {
  protected:
   ClonesWithOneCopy() : Clones(1) {}

@@ -21,8 +21,9 @@ constexpr uint64_t kWriteBytes = 256 * kKiB;
 // The snapshot db/disk@base is filled with ones.
 class SnapshotLoss : public testing::Test {
  protected:
-  explicit SnapshotLoss(uint32_t copy_count = 1)
-      : pool_id(cluster.create_pool({.capacity_bytes = 64 * kMiB,
+  explicit SnapshotLoss(uint32_t copy_count = 1, ServerHardware hardware = {})
+      : cluster({.rack_count = 6, .servers_per_rack = 1, .hardware = hardware}),
+        pool_id(cluster.create_pool({.capacity_bytes = 64 * kMiB,
                                      .iops = 100,
                                      .p99 = 10s,
                                      .copy_count = copy_count,
@@ -83,7 +84,7 @@ class SnapshotLoss : public testing::Test {
     return absl::OkStatus();
   }
 
-  LoadedCluster cluster{{.rack_count = 6, .servers_per_rack = 1}};
+  LoadedCluster cluster;
   SimulatedGateway& gateway = cluster.get_gateways().front();
   PoolId pool_id;
 };
@@ -125,13 +126,58 @@ TEST_F(LostControlBlock, CostsNoSnapshotIfItsFaultEnds) {
 TEST_F(LostControlBlock, StopsWritesUntilEverySnapshotIsDeleted) {
   corrupt_control_blocks();
   EXPECT_THAT(write_past_tail_limit(), has_error(StatusCode::kDeadlineExceeded, "list of snapshots"));
-  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE,
-                             "delete every snapshot of these volumes: disk", 30s));
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_UNAVAILABLE, "last and with --force: disk", 30s));
   ASSERT_OK(delete_snapshot("base"));
   EXPECT_OK(write_past_tail_limit());
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 2min));
   EXPECT_TRUE(cluster.wait_until([&] { return cluster.get_pool_status(pool_id).snapshot_used_bytes() == 0; }, 2min));
   EXPECT_OK(create_snapshot("next"));
+}
+
+TEST_F(LostControlBlock, OfASourceIsGivenUpOnlyByAForcedDeletion) {
+  ASSERT_OK(create_clone());
+  ASSERT_OK(create_snapshot("later"));
+  const auto force_deletion = [&] {
+    return cluster.run_task(get_admin().delete_snapshot(get_name("base"), nullptr, true));
+  };
+  EXPECT_THAT(force_deletion(), has_error(StatusCode::kFailedPrecondition, "is the source of clone"));
+  cluster.advance_time(15s);
+  corrupt_control_blocks();
+  EXPECT_THAT(force_deletion(), has_error(StatusCode::kFailedPrecondition, "disk@later would lose blocks too"));
+  ASSERT_OK(delete_snapshot("later"));
+  EXPECT_THAT(delete_snapshot("base"), has_error(StatusCode::kFailedPrecondition, "is the source of clone"));
+  ASSERT_FALSE(write_past_tail_limit().ok());
+  ASSERT_OK(force_deletion());
+  EXPECT_OK(write_past_tail_limit());
+  EXPECT_TRUE(get_record("base").is_damaged());
+  EXPECT_THAT(cluster.run_task(get_admin().flatten_volume("db", "clone", /*waits=*/true)),
+              has_error(StatusCode::kDataLoss, "fail reads until they are overwritten"));
+  cluster.advance_time(1min);
+  EXPECT_EQ(get_record("base").state(), VolumeSnapshot::EXPIRED);
+  size_t one_count = 0;
+  for (uint64_t offset = 0; offset < kVolumeBytes; offset += kBlockBytes) {
+    const Result<Buffer> data = cluster.run_task(gateway.read("db", "clone", offset, kBlockBytes));
+    ASSERT_TRUE(!data.ok() || *data->data() == 1);
+    one_count += data.ok() ? 1 : 0;
+  }
+  EXPECT_GT(one_count, 0);
+}
+
+TEST_F(LostControlBlock, DelaysNoExpiryInAnotherVolume) {
+  ASSERT_OK(create_snapshot("later"));
+  cluster.advance_time(15s);
+  corrupt_control_blocks();
+  ASSERT_OK(delete_snapshot("later"));
+  ASSERT_OK(cluster.run_task(get_admin().create_volume("db", "other", kVolumeBytes)));
+  fill_volume("other", 1);
+  const ExportName name{"db", "other", "", "old"};
+  ASSERT_OK(cluster.run_task(get_admin().create_snapshots({name}, /*is_expendable=*/true)));
+  fill_volume("other", 2);
+  admin::TargetChange change;
+  change.set_snapshot_limit_bytes(kMiB);
+  ASSERT_OK(cluster.run_task(get_admin().set_pool_target("db", change)));
+  cluster.advance_time(1min);
+  EXPECT_EQ(cluster.run_task(get_admin().get_snapshot(name))->record.state(), VolumeSnapshot::EXPIRED);
 }
 
 TEST_F(LostControlBlock, FailsNoWriteOfAVolumeWithoutSnapshots) {
@@ -208,6 +254,32 @@ TEST_F(SnapshotLoss, RefusesTheRollbackOfACloneWhoseSourceIsDamaged) {
   cluster.advance_time(1min);
   ASSERT_OK(cluster.run_task(get_admin().create_snapshots({name}, /*is_expendable=*/false)));
   fill_volume("clone", 2);
+  EXPECT_THAT(cluster.run_task(get_admin().roll_back_volume(name, {.waits = false})),
+              has_error(StatusCode::kFailedPrecondition, "its source has lost"));
+  // This one inherits nothing.
+  const ExportName restored{"db", "clone", "", "restored"};
+  ASSERT_OK(cluster.run_task(get_admin().create_snapshots({restored}, /*is_expendable=*/false)));
+  fill_volume("clone", 3);
+  EXPECT_OK(cluster.run_task(get_admin().roll_back_volume(restored)));
+}
+
+// A snapshot of a clone precedes the end of its flattening.
+class SnapshotLossOnSlowDisks : public SnapshotLoss {
+ protected:
+  SnapshotLossOnSlowDisks() : SnapshotLoss(1, kSlowHardware) {}
+};
+
+TEST_F(SnapshotLossOnSlowDisks, IsReportedToACloneInAnotherPoolAndRefusesItsRollback) {
+  const PoolId clone_pool_id =
+      cluster.create_pool({.name = "vms", .capacity_bytes = 16 * kMiB, .iops = 100, .p99 = 10s, .volume_bytes = 0});
+  ASSERT_OK(create_clone("vms"));
+  const ExportName name{"vms", "clone", "", "early"};
+  ASSERT_OK(cluster.run_task(get_admin().create_snapshots({name}, /*is_expendable=*/false)));
+  ASSERT_OK(cluster.run_task(get_admin().flatten_volume("vms", "clone", /*waits=*/true)));
+  ASSERT_THAT(delete_snapshot("base"), has_error(StatusCode::kFailedPrecondition, "is the source of"));
+  lose_server(get_first_holder(pool_id));
+  cluster.advance_time(1min);
+  EXPECT_THAT(cluster.get_pool_status(clone_pool_id).warnings(), Contains(HasSubstr("may fail reads: clone")));
   EXPECT_THAT(cluster.run_task(get_admin().roll_back_volume(name, {.waits = false})),
               has_error(StatusCode::kFailedPrecondition, "its source has lost"));
 }

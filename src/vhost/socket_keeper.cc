@@ -54,6 +54,7 @@ void offer_socket(HeldSocket& held) {
   sockaddr_un address{.sun_family = AF_UNIX};
   held.path.copy(address.sun_path, sizeof(address.sun_path) - 1);
   std::vector<int> descriptors;
+  descriptors.reserve(held.descriptors.size());
   for (const FileDescriptor& descriptor : held.descriptors) descriptors.push_back(descriptor.get());
   if (connect(gateway.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0 &&
       send_message(gateway.get(), {MessageType::kAdoptSocket}, {}, descriptors).ok()) {
@@ -93,6 +94,7 @@ std::map<uint64_t, HeldSocket> follow_gateway() {
 void run_socket_keeper() {
   for (std::map<uint64_t, HeldSocket> sockets = follow_gateway(); !sockets.empty();) {
     std::vector<pollfd> inputs;
+    inputs.reserve(sockets.size());
     for (const auto& [id, held] : sockets)
       inputs.push_back({(held.gateway_socket.is_open() ? held.gateway_socket : held.descriptors[0]).get(), POLLIN, 0});
     const bool is_idle = poll(inputs.data(), inputs.size(), kConnectIntervalMs) == 0;

@@ -37,11 +37,11 @@ WORKLOAD_NAMES = {
     "sectors": "sectors",
     "unaligned": "sectors",
     "guest": "sectors",
-    "sole-guest": "sectors",
+    "sole_guest": "sectors",
     "growing": "uniform",
 }
 # By gateway: the volumes that it serves over vhost-user. Several guests and NBD clients write the blocks of "guest".
-GUEST_VOLUME_NAMES = {GATEWAYS[0]: ["guest", "sole-guest"], PAUSED_GATEWAY: ["closing"]}
+GUEST_VOLUME_NAMES = {GATEWAYS[0]: ["guest", "sole_guest"], PAUSED_GATEWAY: ["closing"]}
 DEFRAGMENTATION_DELAY_S = 30
 MAX_CHANGING_VOLUME_COUNT = 12
 CRASH_FAULTS = ["kill_servers_repeatedly", "tear_writes_in_power_loss", "power_cycle_site"]
@@ -83,7 +83,7 @@ TOPOLOGIES = {
         3, 1, [3], [*CRASH_FAULTS, "erase_disk"], disk_mib=48, is_sold_out=True, has_log_devices=True
     ),
     "sectors": StoreTopology(4, 1, [3], CLIENT_FAULTS, volume_names=("sectors", "unaligned")),
-    "guest": StoreTopology(4, 1, [3], CLIENT_FAULTS, volume_names=("guest", "sole-guest")),
+    "guest": StoreTopology(4, 1, [3], CLIENT_FAULTS, volume_names=("guest", "sole_guest")),
     "hosts": StoreTopology(5, 2, [3], HOST_FAULTS, volume_names=("sectors",), has_changing_volumes=True),
 }
 
@@ -187,7 +187,7 @@ class StoreSchedule(Schedule):
             if name in GUEST_VOLUME_NAMES[GATEWAYS[0]]:
                 uris[0] = f"{VHOST_SCHEME}{self.get_vhost_path(name)}"
             flags = [f"--workload={WORKLOAD_NAMES[name]}", *["--unaligned"] * (name == "unaligned")]
-            flags += ["--sole-writer"] * (name == "sole-guest")
+            flags += ["--sole-writer"] * (name == "sole_guest")
             loads.enter_context(run_recorder(self.get_history_path(self.pool_name, name), *uris, *flags))
         loads.enter_context(run_thread(self.poll_grants))
         if not self.topology.is_upgraded:
@@ -236,7 +236,7 @@ class StoreSchedule(Schedule):
         def probe_volume(name: str) -> None:
             with self.open_client(name) as client, self.open_client(name, GATEWAYS[1]) as tls_client:
                 errors = tls_client.read_volume(SECTORS_PER_MIB) | client.read_volume()
-                if expects_writes and name != "sole-guest":
+                if expects_writes and name != "sole_guest":
                     sectors = range(client.get_sector_count())[::1000][:200]
                     errors |= client.complete_requests([Request("write", range(first, first + 1)) for first in sectors])
                 if errors:
@@ -248,8 +248,8 @@ class StoreSchedule(Schedule):
     def check_histories(self) -> None:
         """No fault damages a completed write, so no server may find corruption, even if it repairs it."""
         super().check_histories()
-        if "sole-guest" in self.topology.volume_names:
-            records = read_records(self.get_history_path(self.pool_name, "sole-guest"))
+        if "sole_guest" in self.topology.volume_names:
+            records = read_records(self.get_history_path(self.pool_name, "sole_guest"))
             failed_writes = [record for record in records if record["kind"] == "indeterminate_write"]
             self.failures += [f"a write of the only writer has failed: {record}" for record in failed_writes[:3]]
         for name in self.fleet.nodes:

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/test_hooks.h"
+#include "base/units.h"
 
 namespace fedpool::client {
 namespace {
@@ -21,6 +22,8 @@ constexpr uint64_t kHasInherited = 1 << 17;
 constexpr size_t kFloorWord = 0;
 constexpr size_t kLatestWord = 2;  // The version of the latest attempt, or of the first registration.
 constexpr size_t kIsRegisteredWord = 4;
+
+constexpr uint64_t kMaxSmallRangeBlocks = 16;
 
 // Below every write, and not zero.
 constexpr Version kLowestFloor{1, 0};
@@ -65,6 +68,21 @@ void PersistentWriter::maybe_end_recovery() {
   for (uint32_t index = 0; index < shard_count; ++index) {
     if (load_version(get_words(index).subspan(kFloorWord)) != Version{}) store_floor(index);
   }
+}
+
+bool PersistentWriter::count_range(const OpenRange& range, int increment) {
+  const BlockRange blocks{range.begin_byte / kBlockBytes, divide_rounding_up(range.end_byte, kBlockBytes)};
+  if (blocks.size() > kMaxSmallRangeBlocks) {
+    large_range_count_ += increment;
+    return true;
+  }
+  // A counter can wrap only if there are more requests.
+  bool may_overlap = large_range_count_ > 0 || open_ranges_.size() > UINT16_MAX;
+  for (uint64_t block = blocks.begin; block < blocks.end; ++block) {
+    uint16_t& count = small_range_counts_[block % small_range_counts_.size()];
+    may_overlap |= std::exchange(count, count + increment) != 0;
+  }
+  return may_overlap;
 }
 
 std::span<uint64_t> PersistentWriter::get_words(uint32_t shard_index) const {
@@ -129,18 +147,26 @@ WriteRequest::WriteRequest(PersistentWriter& writer, uint64_t offset, uint64_t l
       number_(++writer.request_count_),
       range_index_(writer.open_ranges_.size()),
       unblocked_(writer.scheduler_) {
-  for (const PersistentWriter::OpenRange& range : writer_.open_ranges_) {
-    if (range.begin_byte >= offset + length || offset >= range.end_byte) continue;
-    range.request->has_successor_ = true;
-    ++predecessor_count_;
+  const PersistentWriter::OpenRange own{offset, offset + length, this};
+  if (writer_.count_range(own, 1)) {
+    for (const PersistentWriter::OpenRange& range : writer_.open_ranges_) {
+      if (range.begin_byte >= own.end_byte || own.begin_byte >= range.end_byte) continue;
+      range.request->has_successor_ = true;
+      ++predecessor_count_;
+    }
   }
-  writer_.open_ranges_.push_back({offset, offset + length, this});
+  if (writer_.unused_range_indices_.empty()) {
+    writer_.open_ranges_.push_back(own);
+  } else {
+    range_index_ = writer_.unused_range_indices_.back();
+    writer_.unused_range_indices_.pop_back();
+    writer_.open_ranges_[range_index_] = own;
+  }
   writer_.recovered_request_count_ += kind_ != Kind::kNew;
 }
 
 WriteRequest::~WriteRequest() {
   if (is_completed_) return;
-  // An empty range overlaps nothing.
   writer_.open_ranges_[range_index_] = {};
 }
 
@@ -151,9 +177,9 @@ Task<> WriteRequest::wait_for_predecessors() {
 void WriteRequest::mark_completed() {
   if (std::exchange(is_completed_, true)) return;
   std::vector<PersistentWriter::OpenRange>& ranges = writer_.open_ranges_;
-  const PersistentWriter::OpenRange own = std::exchange(ranges[range_index_], ranges.back());
-  if (WriteRequest* moved = ranges[range_index_].request) moved->range_index_ = range_index_;
-  ranges.pop_back();
+  const PersistentWriter::OpenRange own = std::exchange(ranges[range_index_], {});
+  writer_.unused_range_indices_.push_back(range_index_);
+  writer_.count_range(own, -1);
   if (has_successor_) {
     for (const auto& [begin_byte, end_byte, other] : ranges) {
       if (begin_byte < own.end_byte && own.begin_byte < end_byte && other->number_ > number_ &&
@@ -163,7 +189,8 @@ void WriteRequest::mark_completed() {
     }
   }
   for (const auto [shard_index, first_version] : shard_entries_) {
-    writer_.open_shard(shard_index).first_versions.erase(first_version);
+    writer_.spare_nodes_.splice(writer_.spare_nodes_.begin(), writer_.open_shard(shard_index).first_versions,
+                                first_version);
     writer_.store_floor(shard_index);
   }
   if (kind_ == Kind::kNew) return;
@@ -193,8 +220,13 @@ bool WriteRequest::may_have_migrated(uint32_t shard_index, const replication::La
 
 void WriteRequest::record_attempt(uint32_t shard_index, Version version, Version sole_after) {
   PersistentWriter::Shard& shard = writer_.open_shard(shard_index);
-  if (std::ranges::find(shard_entries_, shard_index, &ShardEntry::shard_index) == shard_entries_.end())
-    shard_entries_.push_back({shard_index, shard.first_versions.insert(shard.first_versions.end(), version)});
+  if (std::ranges::find(shard_entries_, shard_index, &ShardEntry::shard_index) == shard_entries_.end()) {
+    std::list<Version>& spare_nodes = writer_.spare_nodes_;
+    if (spare_nodes.empty()) spare_nodes.emplace_back();
+    spare_nodes.front() = version;
+    shard_entries_.push_back({shard_index, spare_nodes.begin()});
+    shard.first_versions.splice(shard.first_versions.end(), spare_nodes, spare_nodes.begin());
+  }
   shard.sole_versions = {sole_after, version};
   writer_.store_floor(shard_index);
   if (!writer_.is_recovering_) store_version(writer_.get_words(shard_index).subspan(kLatestWord), version);

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <list>
 #include <memory>
 #include <optional>
@@ -80,6 +81,8 @@ class PersistentWriter {
   Shard& open_shard(uint32_t shard_index);
   void store_floor(uint32_t shard_index);
   void maybe_end_recovery();
+  // Adds `increment` to the counters of `range`. Returns whether an open range may have overlapped it before.
+  bool count_range(const OpenRange& range, int increment);
 
   Scheduler& scheduler_;
   std::span<uint64_t> state_;
@@ -89,7 +92,13 @@ class PersistentWriter {
   bool may_recover_requests_ = true;
   size_t recovered_request_count_ = 0;
   std::vector<std::unique_ptr<Shard>> shards_;  // By shard index. Null before the first use.
-  std::vector<OpenRange> open_ranges_;          // In any order.
+  std::vector<OpenRange> open_ranges_;          // In any order. An unused element is empty, and overlaps nothing.
+  std::vector<size_t> unused_range_indices_;
+  // They spare most requests the search for an overlap: the small ranges by block index modulo the size, and the
+  // others.
+  std::array<uint16_t, 2048> small_range_counts_{};
+  size_t large_range_count_ = 0;
+  std::list<Version> spare_nodes_;  // For Shard::first_versions, so that a write allocates nothing.
   uint64_t request_count_ = 0;
 };
 

@@ -185,6 +185,19 @@ TEST_F(LastWriterTest, OverlappingRequestWaitsForTheCompletion) {
   EXPECT_FALSE(third.has_predecessor());
 }
 
+TEST_F(LastWriterTest, SmallAndLargeRequestsWaitForEachOther) {
+  PersistentWriter& writer = start_device(state).writer;
+  WriteRequest first(writer, kMiB - 512, 1024, Kind::kNew);
+  WriteRequest large(writer, kMiB, kMiB, Kind::kNew);
+  const WriteRequest last(writer, 2 * kMiB - 512, 512, Kind::kNew);
+  EXPECT_TRUE(large.has_predecessor());
+  first.mark_completed();
+  EXPECT_FALSE(large.has_predecessor());
+  EXPECT_TRUE(last.has_predecessor());
+  large.mark_completed();
+  EXPECT_FALSE(last.has_predecessor());
+}
+
 TEST_F(LastWriterTest, RecordSurvivesAMoveAndRestartsOfAllMembers) {
   leave_started_write();
   ASSERT_OK(write_blocks(add_gateway(), 0, 3));

@@ -9,6 +9,7 @@
 #include "base/names.h"
 #include "base/server_ref.h"
 #include "base/test_hooks.h"
+#include "consensus/raft_config.h"
 #include "consensus/raft_log.h"
 #include "directory/cluster_init.h"
 #include "directory/cluster_record.h"
@@ -267,6 +268,17 @@ Task<Status> ClusterRecovery::fence_servers(const proto::RecoveryPlan& plan) {
 }
 
 Task<Status> ClusterRecovery::run_step(const proto::RecoveryPlan& plan) {
+  // The only survivor of an earlier step has rebooted, and would wait for `server confirm`.
+  for (const auto& [group_id, entry] : replicas_by_group_) {
+    if (cluster_.answered_servers.size() > 1 || !entry.second.is_recovering() ||
+        consensus::list_voters(entry.second.config()).size() > 1) {
+      continue;
+    }
+    GroupRecovery group;
+    group.set_group_id(group_id);
+    *group.add_remaining_voters() = entry.first;
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await permit_rebuild(plan, group));
+  }
   // The rebuild of a pool's group needs the directory.
   if (plan.has_directory()) {
     if (plan.directory().action() == GroupRecovery::REBUILD) co_return co_await permit_rebuild(plan, plan.directory());

@@ -1,5 +1,6 @@
 #include "consensus/group_host.h"
 
+#include <ranges>
 #include <set>
 
 #include "base/check.h"
@@ -60,14 +61,16 @@ class Host final : public GroupHost, private ReplicaOwner {
 
   [[nodiscard]] bool is_destroyed(GroupId group_id) const override { return get_tombstone(group_id).is_destroyed(); }
 
-  Task<Status> record_destruction(GroupId group_id) override {
-    if (replicas_.contains(group_id) || is_destroyed(group_id)) co_return absl::OkStatus();
+  Task<Status> record_destruction(GroupId group_id, std::vector<proto::ServerRef> absent_servers) override {
     Tombstone& tombstone = add_tombstone(group_id);
-    tombstone.set_is_destroyed(true);
+    if (!replicas_.contains(group_id)) tombstone.set_is_destroyed(true);
     tombstone.set_is_missed(true);
+    tombstone.mutable_absent_servers()->Assign(absent_servers.begin(), absent_servers.end());
     std::vector<store::MetadataChange> changes{{std::string(kTombstonesKey), tombstones_.SerializeAsString()}};
     co_return co_await context_.metadata.commit_metadata(std::move(changes));
   }
+
+  [[nodiscard]] const proto::GroupTombstones& get_tombstones() const override { return tombstones_; }
 
   [[nodiscard]] size_t get_group_count() const override {
     return std::ranges::count_if(replicas_, [](const auto& entry) { return entry.second->has_state_machine(); });
@@ -169,18 +172,18 @@ class Host final : public GroupHost, private ReplicaOwner {
   Tombstone& add_tombstone(GroupId group_id) {
     auto& tombstones = *tombstones_.mutable_tombstones();
     const auto previous = std::ranges::find(tombstones, to_number(group_id), &Tombstone::group_id);
-    const bool is_missed = previous != tombstones.end() && previous->is_missed();
+    Tombstone tombstone = get_tombstone(group_id);
     if (previous != tombstones.end()) tombstones.erase(previous);
-    if (tombstones.size() == kMaxTombstoneCount) {
+    const auto is_erasable = [](const Tombstone& other) { return other.absent_servers().empty(); };
+    auto erasable = tombstones | std::views::filter(is_erasable);
+    if (std::ranges::distance(erasable) >= kMaxTombstoneCount) {
       // Half of the entries are reserved for destructions that a server has missed.
-      const bool is_reserve_full = 2 * std::ranges::count_if(tombstones, &Tombstone::is_missed) > kMaxTombstoneCount;
-      tombstones.erase(is_reserve_full ? tombstones.begin()
-                                       : std::ranges::find_if_not(tombstones, &Tombstone::is_missed));
+      const bool is_reserve_full = 2 * std::ranges::count_if(erasable, &Tombstone::is_missed) > kMaxTombstoneCount;
+      tombstones.erase(
+          (is_reserve_full ? erasable.begin() : std::ranges::find_if_not(erasable, &Tombstone::is_missed)).base());
     }
-    Tombstone& tombstone = *tombstones.Add();
     tombstone.set_group_id(to_number(group_id));
-    tombstone.set_is_missed(is_missed);
-    return tombstone;
+    return *tombstones.Add() = std::move(tombstone);
   }
 
   // Resumes from the last durable state, as after a crash.

@@ -35,8 +35,10 @@ class GroupHost {
   [[nodiscard]] virtual Group* find_group(GroupId group_id) = 0;
   // Whether this server has a tombstone that says so. It keeps the latest 1,024.
   [[nodiscard]] virtual bool is_destroyed(GroupId group_id) const = 0;
-  // Stores such a tombstone, unless this server has a replica, which leaves one when the group ends.
-  virtual Task<Status> record_destruction(GroupId group_id) = 0;
+  // Stores such a tombstone, unless this server has a replica, which leaves one when the group ends. It outlasts
+  // any number of others until a later call replaces `absent_servers` by an empty list.
+  virtual Task<Status> record_destruction(GroupId group_id, std::vector<proto::ServerRef> absent_servers = {}) = 0;
+  [[nodiscard]] virtual const proto::GroupTombstones& get_tombstones() const = 0;
   [[nodiscard]] virtual size_t get_group_count() const = 0;
   // Omits the replicas that can win no election.
   [[nodiscard]] virtual std::vector<proto::GroupReplicaState> list_replicas() const = 0;

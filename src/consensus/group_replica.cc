@@ -68,12 +68,14 @@ void GroupReplica::handle_message(const proto::RaftMessage& message) {
 
 void GroupReplica::handle_evidence_change() {
   node_.apply_evidence(context_.disk_evidence);
+  search_scope_.cancel_all();
   iteration_timer_.post();
 }
 
 void GroupReplica::permit_rebuild(const std::set<ServerId>& lost_ids, const std::set<ServerId>& skipped_ids) {
   const bool has_new_skipped_ids = std::exchange(skipped_ids_, skipped_ids) != skipped_ids;
-  if (peers_.set_lost_servers(lost_ids) || has_new_skipped_ids) search_scope_.cancel_all();
+  const bool is_new = !std::exchange(is_rebuild_permitted_, true);
+  if (peers_.set_lost_servers(lost_ids) || has_new_skipped_ids || is_new) search_scope_.cancel_all();
   iteration_timer_.post();
 }
 
@@ -236,6 +238,7 @@ void GroupReplica::run_iteration() {
   if (is_current() && !is_recovering()) {
     peers_.set_lost_servers({});
     skipped_ids_.clear();
+    is_rebuild_permitted_ = false;
   }
   if (!node_.needs_search()) {
     search_scope_.cancel_all();
@@ -367,7 +370,9 @@ Task<> GroupReplica::search_moved_group() {
                        .handle_silence = std::bind_front(&GroupReplica::set_awaited_servers, this),
                        // The verdict lasts until a reboot, but a replica that has recovered is not old.
                        .is_disk_old = context_.disk_evidence.is_rolled_back() && node_.is_recovering(),
-                       .is_directory = kind_ == GroupKind::kDirectory};
+                       .is_directory = kind_ == GroupKind::kDirectory,
+                       // A confirmed recovery stands for the confirmation of the disk.
+                       .is_disk_unverified = node_.awaits_confirmation() && !is_rebuild_permitted_};
     const uint64_t search_number = node_.get_search_number();
     if (search_number == completed_number) continue;
     query.published_voters = co_await state_machine_->find_published_voters();

@@ -149,6 +149,7 @@ class GroupReplica final : public Group {
   std::map<ServerId, uint64_t> free_bytes_by_voter_;
   std::set<std::string> awaited_servers_;
   std::set<ServerId> skipped_ids_;  // See proto::RebuildGroupRequest.
+  bool is_rebuild_permitted_ = false;
   std::optional<ReplicaOwner::StopReason> stop_reason_;
   LeadershipPtr leadership_;
   std::optional<VoterMaintainer> maintainer_;  // Present together with leadership_.

@@ -73,6 +73,8 @@ class RaftNode {
 
   [[nodiscard]] bool is_leader() const { return role_ == Role::kLeader; }
   [[nodiscard]] bool is_recovering() const { return recovery_.has_value(); }
+  // Whether the replica recovers only for lack of evidence, and the operator has not confirmed the disk.
+  [[nodiscard]] bool awaits_confirmation() const;
   // The voters whose recovery the operator can end by confirming their disks, if that may give the group a quorum.
   [[nodiscard]] std::vector<proto::ServerRef> list_unconfirmed_voters() const;
   [[nodiscard]] bool has_responsive_majority() const;
@@ -156,8 +158,6 @@ class RaftNode {
   proto::RaftMessage& send_message(const proto::ServerRef& recipient);
   [[nodiscard]] LogPosition get_commit_position() const;
   [[nodiscard]] bool is_state_latest(const proto::DiskEvidence& evidence) const;
-  // Whether the replica recovers only for lack of evidence, and the operator has not confirmed the disk.
-  [[nodiscard]] bool awaits_confirmation() const;
   [[nodiscard]] bool is_log_complete() const;
   [[nodiscard]] bool is_awaiting_reports(const proto::RaftConfig& config) const;
   [[nodiscard]] bool has_lost_majority() const;

@@ -27,6 +27,11 @@ class SearchPass {
         silent_names.insert(
             "the servers that this old disk does not know, or delete its host record and reboot if there are none");
       }
+      if (query_.is_disk_unverified && !has_peer_ && silent_names.empty()) {
+        silent_names.insert(
+            "any server that this rebooted one does not know, or run `fedpool server confirm --all` if its disk was "
+            "not restored from a copy");
+      }
       if (!newer_replicas_.empty()) silent_names.clear();
       query_.handle_silence(silent_names);
       if (silent_names.empty()) co_return;
@@ -56,6 +61,7 @@ class SearchPass {
     if (!membership_.publish_cluster_record(callee->cluster()).ok()) co_return true;
     const bool is_remote = server.address() != query_.local_address;
     const bool is_published = std::ranges::count(query_.published_voters, server.name(), &proto::ServerRef::name) > 0;
+    has_peer_ |= is_remote;
     has_remote_answer_ |= is_remote && (!query_.is_directory || is_published);
     proto::FindLeaderRequest request;
     request.set_group_id(to_number(query_.group_id));
@@ -78,6 +84,7 @@ class SearchPass {
   std::vector<proto::ServerRef> newer_replicas_;
   LogPosition highest_position_;
   bool has_remote_answer_ = false;
+  bool has_peer_ = false;
 };
 
 }  // namespace

@@ -22,6 +22,8 @@ struct ReplicaQuery {
   bool is_disk_old = false;
   // Such a disk also supplies the directory's `published_voters`, so an answer of a new server proves nothing.
   bool is_directory = false;
+  // The caller has rebooted, and nothing shows whether its host was restored from such a time.
+  bool is_disk_unverified = false;
 };
 
 // Returns some voters whose log is newer than the caller's. An empty result proves that, at one time during the call,

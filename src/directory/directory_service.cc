@@ -28,6 +28,8 @@ constexpr uint64_t kReservedMetadataBytes = 64 * kKiB;
 constexpr size_t kMaxListedNameCount = 8;
 constexpr std::string_view kFounderKeyPrefix = "directory/founder/";
 
+static_assert(consensus::kRebuildTermIncrement / 2 << kTermShift == membership::kMinRecoveryVersionGap);
+
 uint64_t get_directory_term(const proto::ClusterRecord& record) {
   return (record.version() & ((uint64_t{1} << kGenerationShift) - 1)) >> kTermShift;
 }

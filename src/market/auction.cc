@@ -332,6 +332,7 @@ Task<std::vector<Status>> Auction::release_grants(proto::ManagerStamp stamp, std
   co_await run_per_server(
       runtime_, assignments, [&](const proto::ServerRef& server, const std::vector<size_t>& indices) -> Task<> {
         auto request = make_request<proto::ReleaseRequest>(stamp, assignments[indices.front()]);
+        request.set_rack(server.rack());
         for (const size_t index : indices) request.add_grant_ids(assignments[index].grant.grant_id());
         const Status status = (co_await endpoint_.call(server.address(), request, kReleaseTimeout)).status();
         for (const size_t index : indices) results[index] = status;

@@ -190,6 +190,8 @@ Task<Result<proto::AwardRequest::Response>> Ledger::award_grants(proto::AwardReq
 
 Task<Status> Ledger::release_grants(proto::ReleaseRequest request) {
   FEDPOOL_CO_RETURN_IF_ERROR(check_server_id(request.server_id()));
+  if (!request.rack().empty() && request.rack() != bid_.server().rack())
+    co_return absl::AbortedError(fmt::format("the server is no longer in rack={}", request.rack()));
   const PoolId pool_id{request.pool_id()};
   Changes deletions;
   std::vector<proto::Grant> released_grants;

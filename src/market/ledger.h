@@ -65,7 +65,8 @@ class Ledger {
   // resize that asks for no more always succeeds. Fails with kAborted if the stamp is stale, and with kNotFound if the
   // request names another server.
   Task<Result<proto::AwardRequest::Response>> award_grants(proto::AwardRequest request);
-  // Idempotent, and accepted with any stamp. Fails with kNotFound if the request names another server.
+  // Idempotent, and accepted with any stamp since the last rebuild. Fails with kNotFound if the request names another
+  // server.
   Task<Status> release_grants(proto::ReleaseRequest request);
   // A draining server admits no new grant. Durable on return.
   Task<Status> set_draining(bool is_draining);

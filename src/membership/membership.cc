@@ -117,6 +117,8 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   bool is_removed(ServerId server_id) const override { return view_.get_cluster().is_removed(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 
+  uint64_t get_announced_cluster_version() const override { return announced_cluster_version_; }
+
   bool is_in_maintenance(const proto::ServerRef& server) const override { return view_.get_maintenance_ms(server) > 0; }
   Address get_clone_address() const override { return view_.get_clone_address(); }
 
@@ -183,6 +185,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     const ServerRecord& sender = datagram.state().sender();
     if (get_server_id(sender) == view_.get_own_id()) return absl::OkStatus();
     FEDPOOL_RETURN_IF_ERROR(view_.merge_state(datagram.state(), FleetView::Rotation::kRotateSample));
+    announced_cluster_version_ = std::max(announced_cluster_version_, datagram.state().cluster_version());
     discovery_.record_contact();
     detector_.handle_datagram(datagram);
     synchronizer_.compare_header(datagram.state());
@@ -199,6 +202,7 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   rpc::ClusterSecret secret_;
   Throttle refusal_log_{60s};
   uint64_t period_count_ = 0;
+  uint64_t announced_cluster_version_ = 0;
   Condition cluster_changed_{runtime_};
   FleetView view_;
   GossipSender sender_;

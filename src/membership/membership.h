@@ -20,6 +20,9 @@ namespace fedpool::membership {
 
 std::set<ServerId> to_server_ids(const google::protobuf::RepeatedField<uint64_t>& numbers);
 
+// Only a recovery of the directory raises ClusterRecord.version by this much.
+inline constexpr uint64_t kMinRecoveryVersionGap = uint64_t{1} << 35;
+
 struct CandidateQuery {
   enum class Weighting { kUniform, kSpareResources };
 
@@ -88,6 +91,8 @@ class Membership {
 
   // Survives a restart, though the latest version may take a moment to become durable.
   [[nodiscard]] virtual const proto::ClusterRecord& get_cluster_record() const = 0;
+  // The highest version of the cluster record that any datagram has shown. The record itself arrives a little later.
+  [[nodiscard]] virtual uint64_t get_announced_cluster_version() const { return 0; }
   // Spreads `record` if its version is higher than the present one's. Fails with kFailedPrecondition if this server
   // already has another cluster_id. Servers with different nonzero identifiers ignore each other.
   virtual Status publish_cluster_record(const proto::ClusterRecord& record) = 0;

@@ -3,6 +3,7 @@
 #include "consensus/leader_client.h"
 #include "pool/manager/shard_inspection.h"
 #include "pool/pool_creation.h"
+#include "pool/recovery/tombstone_review.h"
 #include "rpc/hedged_call.h"
 #include "runtime/scoped_call.h"
 #include "runtime/timeout.h"
@@ -123,7 +124,10 @@ ResponseTask<proto::StartPoolRequest> PoolService::handle_request(proto::StartPo
 }
 
 ResponseTask<proto::RecordPoolDeletionRequest> PoolService::handle_request(proto::RecordPoolDeletionRequest request) {
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await server_.group_host.record_destruction(get_group_id(PoolId{request.pool_id()})));
+  std::vector<proto::ServerRef> absent_servers(request.absent_servers().begin(), request.absent_servers().end());
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await server_.group_host.record_destruction(get_group_id(PoolId{request.pool_id()}),
+                                                                            std::move(absent_servers)));
+  if (tombstone_review_.is_empty()) tombstone_review_.spawn(review_tombstones(server_));
   co_return proto::RecordPoolDeletionRequest::Response();
 }
 

@@ -51,6 +51,7 @@ class PoolService {
   LayoutService layouts_{server_, agent_, std::bind_front(&PoolService::find_voter, this)};
   rpc::Registration group_kind_;
   std::vector<rpc::Registration> registrations_;
+  TaskScope tombstone_review_;
 };
 
 }  // namespace fedpool::pool

@@ -13,6 +13,13 @@ from harness.waiting import wait_until
 POOL_NAMES = ["deleted-pool", "deleted-volume", "overwritten"]
 
 
+def create_later_volume(fleet: Fleet) -> str:
+    """Return its full export name."""
+    fleet.cli.run("pool", "set", "overwritten", "--capacity=2MiB")
+    wait_until(lambda: fleet.cli.run("volume", "create", "overwritten/later", "--size=1MiB"), "the creation")
+    return next(row["export"] for row in fleet.cli.run_json("volume", "list") if "/later/" in row["export"])
+
+
 def test_server_and_gateway_from_after_the_backup_have_no_effect(fleet: Fleet) -> None:
     fleet.start_cluster(rack_count=4)
     cli = fleet.cli
@@ -36,6 +43,7 @@ def test_server_and_gateway_from_after_the_backup_have_no_effect(fleet: Fleet) -
         fleet.wait_for_healthy_pool("overwritten")
     handle = fleet.connect_volume("overwritten/disk", "forgotten")
     fill_range(handle, 2)
+    later_export_name = create_later_volume(fleet)
     cli.run("volume", "delete", "deleted-volume/disk", "--force")
     cli.run("pool", "delete", "deleted-pool", "--force")
 
@@ -56,3 +64,4 @@ def test_server_and_gateway_from_after_the_backup_have_no_effect(fleet: Fleet) -
     for name in POOL_NAMES:
         assert "newer" not in fleet.wait_for_healthy_pool(name)["voters"]
         assert count_versions(fleet.connect_volume(f"{name}/disk")) == {1: 256}
+    assert create_later_volume(fleet) != later_export_name

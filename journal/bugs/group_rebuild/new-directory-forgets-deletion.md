@@ -13,3 +13,7 @@
 
 An independent review did not accept that as a proof. A tombstone could be kept until each member has seen it or is removed, and the
 grants of the absent servers would bound their number.
+
+**Fixed in that way.** A tombstone names the members that have missed the deletion, and no other displaces it until each is fenced or has answered
+without the pool. Each new such tombstone makes the server ask about eight earlier ones. That costs about 60 bytes per absent member and deletion.
+Test: `DisplacedTombstones.SpareThatOfADeletionWhichAMemberHasMissed`.

@@ -20,3 +20,11 @@ A has the same disk, memory and options in both: a silent join address may be re
 the first history, the partition of the second can last longer. So the 2 s only make the second history rarer.
 
 Resuming is a choice of guarantee 4. A shard settles the same conflict the other way, by waiting for `server confirm`.
+
+## Now it waits
+
+Durability comes first, so a rebooted voter that no other server answers now waits for `server confirm`, as a shard does. `--trust-host-record` and a
+confirmed recovery end the wait too. The status names the command.
+
+- **Cost:** after a reboot, the only server of a cluster has no manager and no directory until then. Its volumes with one copy are served.
+- **Tests:** `Founder.OfAClusterThatHasGrownDoesNotLeadAfterARestoreOfItsHost`, `Founder.OfAClusterWithOneServerLeadsAfterARebootOnceItsDiskIsConfirmed`.

@@ -27,3 +27,8 @@ every write is on both replicas, in one rack more than the config had.
 two further servers): to free no other member, only those on the servers of next replicas, or no more servers than the move adds.
 
 **Tests.** `ConfigTransitions.ConvergenceFreesNoCopy*` and `PartialRepairFreesOnlyCopiesInTheRacksOfItsReplicas`.
+
+**Fixed later.** The repair must end, but that does not require the release. A release now names the server's rack, and a server in another one refuses it.
+The manager then knows the new rack, and keeps the grant until the shard has all its copies or a replica there. A recovery restores such a member.
+Tests: `Reconciler.PartialRepairKeepsTheCopy*` and `LedgerTest.RefusesAReleaseForAnotherRack*`. Twelve simulated recoveries released no such member, so
+no whole cluster has shown the case.

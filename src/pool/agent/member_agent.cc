@@ -9,6 +9,7 @@
 #include "consensus/voter_maintainer.h"
 #include "replication/epoch_record.h"
 #include "runtime/parallel.h"
+#include "runtime/timeout.h"
 #include "shaper/write_cost.h"
 
 namespace fedpool::pool {
@@ -47,7 +48,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   for (const PoolId pool_id : layout_store_.list_pools()) {
     if (!pools_.contains(pool_id)) layout_store_.erase_pool(pool_id);
   }
-  if (!pools_.empty()) tasks_.spawn(check_own_fence());
+  if (!pools_.empty()) tasks_.spawn(check_missed_recovery());
   tasks_.spawn(suspend_when_fenced());
   publish_drain();
   rebalancer_.check_reserve();
@@ -59,11 +60,13 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   return absl::OkStatus();
 }
 
-// A recovery may have fenced this server while it was stopped. A gateway that has missed the recovery would then resume
-// its members under their former configs. Only a peer can tell, but a server must also serve if none answers.
-Task<> MemberAgent::check_own_fence() {
+// While this server was stopped, a recovery may have fenced it, or continued its pools without knowing of it. A gateway
+// that has missed the recovery too would then resume its members under their former configs. Only a peer can tell, but
+// a server must also serve if none answers.
+Task<> MemberAgent::check_missed_recovery() {
   constexpr size_t kPeerCount = 8;
   constexpr Duration kTimeout = 500ms;
+  constexpr Duration kReportTimeout = 10s;
   const ServerContext& server = context_.server;
   context_.replica_host.set_suspended(true);
   std::vector<proto::ServerRef> peers;
@@ -77,10 +80,28 @@ Task<> MemberAgent::check_own_fence() {
   co_await run_in_parallel(server.runtime, std::min(peers.size(), kPeerCount), kPeerCount, [&](size_t index) -> Task<> {
     co_await server.membership.measure_round_trip(peers[index], kTimeout);
   });
-  end_fence_check();
+  if (has_missed_recovery()) co_await run_with_timeout(server.runtime, kReportTimeout, report_to_recovered_managers());
+  resume_replicas();
 }
 
-void MemberAgent::end_fence_check() {
+bool MemberAgent::has_missed_recovery() const {
+  return context_.server.membership.get_announced_cluster_version() >=
+         stored_cluster_version_ + membership::kMinRecoveryVersionGap;
+}
+
+// Their answers release the grants that only an abandoned group knows.
+Task<Status> MemberAgent::report_to_recovered_managers() {
+  constexpr Duration kPollInterval = 20ms;
+  const ServerContext& server = context_.server;
+  const uint64_t version = server.membership.get_announced_cluster_version();
+  while (server.membership.get_cluster_record().version() < version) co_await sleep_for(server.runtime, kPollInterval);
+  for (auto& [pool_id, pool] : pools_) pool.start_directory_report();
+  while (std::ranges::any_of(pools_, [](const auto& entry) { return entry.second.is_reporting_through_directory(); }))
+    co_await sleep_for(server.runtime, kPollInterval);
+  co_return absl::OkStatus();
+}
+
+void MemberAgent::resume_replicas() {
   if (!is_fenced()) context_.replica_host.set_suspended(false);
 }
 
@@ -376,7 +397,7 @@ ResponseTask<proto::UpdateMemberRequest> MemberAgent::handle_request(proto::Upda
   const bool is_known =
       Incarnation{request.known_incarnation()} == context_.server.monitor.get_local_state().incarnation;
   const uint64_t base_sequence = is_known ? request.known_report_sequence() : 0;
-  end_fence_check();  // No manager calls a fenced server.
+  if (!has_missed_recovery()) resume_replicas();  // No manager calls a fenced server.
   if (request.is_abandoned()) rebalancer_.handle_abandonment();
   const auto pool = pools_.find(PoolId{request.pool_id()});
   if (pool != pools_.end()) pool->second.apply_update(std::move(request));

@@ -60,9 +60,11 @@ class MemberAgent {
   // Implements replication::LayoutRecorder.
   Task<Result<replication::VolumeAddresses>> record_layout(proto::ShardConfig config, VolumeId volume_id,
                                                            BlockRange blocks, bool is_zero);
-  Task<> check_own_fence();
+  Task<> check_missed_recovery();
+  Task<Status> report_to_recovered_managers();
+  [[nodiscard]] bool has_missed_recovery() const;
   Task<> suspend_when_fenced();
-  void end_fence_check();
+  void resume_replicas();
   [[nodiscard]] bool is_fenced() const;
   void admit_grant(const proto::Grant& grant);
   Task<> release_grant(proto::Grant grant);
@@ -86,6 +88,7 @@ class MemberAgent {
   LayoutStore layout_store_;
   AgentContext context_;
   bool is_device_slow_ = false;
+  uint64_t stored_cluster_version_ = context_.server.membership.get_cluster_record().version();
   market::OverheadMeter overhead_;
   Throttle load_shedding_throttle_{kLoadSheddingInterval};
   std::map<PoolId, PoolMember> pools_;

@@ -57,6 +57,11 @@ class PoolMember {
   // May omit the grants that are unchanged since the report `base_sequence`.
   [[nodiscard]] proto::MemberReport make_report(uint64_t base_sequence = 0);
   void schedule_report();
+  // Sends one report to the voters that the directory names.
+  void start_directory_report() {
+    directory_report_.spawn([this]() -> Task<> { (co_await report_through_directory()).IgnoreError(); });
+  }
+  [[nodiscard]] bool is_reporting_through_directory() const { return !directory_report_.is_empty(); }
   // Whether the manager has answered a report with is_stopping.
   [[nodiscard]] bool has_announced_stop() const { return has_announced_stop_; }
   // Whether the manager has disowned every grant in its answer to the last report.
@@ -114,6 +119,7 @@ class PoolMember {
   uint64_t stamped_term_ = 0;
   Condition report_scheduled_;
   TaskScope catalog_calls_;
+  TaskScope directory_report_;
   TaskScope tasks_;
 };
 

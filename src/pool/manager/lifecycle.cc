@@ -42,10 +42,35 @@ constexpr Duration kConfirmationRetryDelay = 500ms;
 constexpr Duration kGroupRetentionTime = 1s;
 constexpr size_t kTombstoneWindowSize = 64;
 
+// Whether this process has started without a host record that matches its disk, as after the restore of a cluster.
+bool may_be_restored(const ServerContext& server) {
+  const proto::DiskEvidence& evidence = server.disk_evidence;
+  return server.restart_time != TimePoint::min() &&
+         (evidence.is_confirmed() ||
+          (evidence.continued_incarnations_size() == 1 && evidence.matched_incarnations().empty()));
+}
+
+// Skips the identifiers of the volumes and snapshots that may have been created since the backup. The numbers are
+// random, because one backup can be restored twice.
+proto::PoolCommand make_skip_command(const ReplicatedState& state, Random& random) {
+  constexpr uint64_t kMinVolumeCount = 1 << 20;
+  constexpr uint64_t kMinRevisionCount = uint64_t{1} << 32;
+  proto::PoolCommand command;
+  command.set_skipped_revision_count(kMinRevisionCount + random.draw_below(kMinRevisionCount));
+  const uint32_t next_volume_id = state.get_header().next_volume_id();
+  const uint64_t volume_count = kMinVolumeCount + random.draw_below(kMinVolumeCount);
+  (*command.mutable_header() = state.get_header())
+      .set_next_volume_id(next_volume_id + std::min<uint64_t>(volume_count, (UINT32_MAX - next_volume_id) / 64));
+  return command;
+}
+
 }  // namespace
 
 Task<> Lifecycle::start_managing() {
   while (context_.needs_recovery()) co_await context_.changed.wait();
+  if (is_in_phase(PoolHeader::ACTIVE) && may_be_restored(context_.server))
+    co_await commit_until_applied(
+        [&] { return make_skip_command(context_.state, context_.server.runtime.get_random()); });
   if (is_in_phase(PoolHeader::CREATING)) {
     const bool is_replicated = co_await wait_for_replication();
     Status status = absl::UnavailableError("no second server has joined the pool's group");
@@ -274,10 +299,7 @@ Task<> Lifecycle::finish_deletion() {
     co_await context_.changed.wait_until(deadline);
   }
   check_stop_point("grants_released");
-  if (std::ranges::any_of(context_.observations.members,
-                          [&](const auto& entry) { return entry.second.is_silent() || !is_released(entry); })) {
-    co_await distribute_tombstones(std::move(member_addresses));
-  }
+  co_await distribute_tombstones(std::move(member_addresses));
   is_deleted_ = true;
   context_.changed.notify_all();
   do {
@@ -289,6 +311,10 @@ Task<> Lifecycle::finish_deletion() {
 Task<> Lifecycle::distribute_tombstones(std::vector<Address> addresses) {
   proto::RecordPoolDeletionRequest request;
   request.set_pool_id(to_number(context_.state.get_pool_id()));
+  for (const auto& [server_id, member] : context_.observations.members) {
+    if (member.is_silent() || !member.has_released_grants()) *request.add_absent_servers() = member.peer.server;
+  }
+  if (request.absent_servers().empty()) co_return;
   co_await run_in_parallel(context_.server.runtime, addresses.size(), kTombstoneWindowSize,
                            [&](size_t index) -> Task<> {
                              (co_await context_.server.endpoint.call(addresses[index], request)).IgnoreError();

@@ -104,7 +104,12 @@ bool ShardEditor::is_retained(const proto::GrantRecord& record) const {
   const bool awaits_convergence = record.required_converged_number() == kSalvageConvergedNumber
                                       ? get_config().has_dropped_member()
                                       : get_config().converged_number() < record.required_converged_number();
-  return awaits_convergence && !context_.observations.get_member(record).peer.is_fenced;
+  const health::PeerState& peer = context_.observations.get_member(record).peer;
+  // The server may have restarted in a further rack just before its release, so that its copy counts.
+  const bool has_further_copy = peer.server.rack() != record.server().rack() &&
+                                std::cmp_less(get_config().replicas_size(), get_config().copies()) &&
+                                !has_rack(list_replicas(get_shard()), peer.server);
+  return (awaits_convergence || has_further_copy) && !peer.is_fenced;
 }
 
 bool ShardEditor::has_write_quorum() const {

@@ -699,6 +699,8 @@ TEST_F(OneServer, ServesARestoredDiskOnlyOnceItsHostRecordIsDeleted) {
     EXPECT_EQ(read_value(1), std::nullopt);
   }
   reboot_without_host_record(server);
+  cluster_.advance_time(5s);
+  ASSERT_OK(cluster_.run_task(cluster_.get_admin().confirm_running_servers()));
   EXPECT_EQ(read_value(1), 1);
 }
 

@@ -124,6 +124,32 @@ TEST(Founder, OfAClusterThatHasGrownDoesNotLeadWithADiskThatIsKnownToBeOld) {
   expect_one_group(cluster, cluster.get_directory_group_id());
 }
 
+TEST(Founder, OfAClusterThatHasGrownDoesNotLeadAfterARestoreOfItsHost) {
+  LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1});
+  SimulatedServer& founder = cluster.get_servers().front();
+  const HostImage image = founder.copy_host();
+  add_servers(cluster, 5);
+  cluster.get_network().isolate({&founder.get_process()});
+  reboot_from_image(founder, image);
+  cluster.advance_time(1min);
+  EXPECT_FALSE(founder.find_group(cluster.get_directory_group_id())->is_leader());
+  cluster.get_network().heal_all();
+  expect_one_group(cluster, cluster.get_directory_group_id());
+}
+
+TEST(Founder, OfAClusterWithOneServerLeadsAfterARebootOnceItsDiskIsConfirmed) {
+  LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.copy_count = 1});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  reboot_server(cluster.get_servers().front());
+  cluster.advance_time(1min);
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().get_pool("db")).value().reasons(),
+              testing::Contains(testing::HasSubstr("server confirm")));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().confirm_running_servers()));
+  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 20s));
+  EXPECT_EQ(cluster.read_block(pool_id, 0).value_or(Block()), make_block(7));
+}
+
 TEST(Rebuild, SucceedsOnAServerThatHasCaughtUpWithAnOldDisk) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   const PoolId pool_id = cluster.create_pool();

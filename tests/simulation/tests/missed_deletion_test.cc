@@ -164,15 +164,15 @@ TEST_P(DirectoryLoss, DoesNotUndoAMissedDeletion) {
   expect_no_pool(cluster_);
 }
 
-TEST(DisplacedTombstones, LetNoMemberReviveADeletedPoolWithoutAPlanThatListsIt) {
+TEST(DisplacedTombstones, SpareThatOfADeletionWhichAMemberHasMissed) {
   LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 3});
   lose_directory_after_deletion(cluster, /*loses_pool_voters=*/true, [&] { displace_tombstones(cluster); });
   cluster.advance_time(3min);
   for (const SimulatedServer& server : cluster.get_servers()) {
     if (server.is_serving()) EXPECT_THAT(server.get_instance()->list_managed_pools(), testing::IsEmpty());
   }
-  const proto::RecoveryPlan plan = cluster.plan_recovery().value();
-  EXPECT_EQ(plan.pools().at(0).name(), "db");
+  EXPECT_THAT(cluster.plan_recovery().value().pools(), testing::IsEmpty());
+  expect_no_pool(cluster);
 }
 
 INSTANTIATE_TEST_SUITE_P(WithOrWithoutPoolVoters, DirectoryLoss, testing::Bool());

@@ -74,7 +74,7 @@ class OutdatedSurvivor : public testing::TestWithParam<uint64_t> {
       // The survivor may have the only copy.
       if (cluster_.write_block(pool_id, 0, make_block(2)).ok()) written_pool_ids_.push_back(pool_id);
     }
-    cluster_.get_gateways().front().crash();
+    stale_gateway_.get_process().pause();
     for (SimulatedServer* server : first_servers_) server->crash();
     for (SimulatedServer* server : later_servers_) server->crash();
   }
@@ -107,6 +107,7 @@ class OutdatedSurvivor : public testing::TestWithParam<uint64_t> {
   Random random_{GetParam()};
   LoadedCluster cluster_{{.seed = GetParam(), .rack_count = 3, .servers_per_rack = 1}};
   SimulatedServer& survivor_ = cluster_.get_server("server-0");
+  SimulatedGateway& stale_gateway_ = cluster_.get_gateways().front();
   Servers first_servers_{&cluster_.get_server("server-1"), &cluster_.get_server("server-2")};
   Servers later_servers_;
   std::vector<PoolId> pool_ids_;
@@ -119,6 +120,15 @@ TEST_P(OutdatedSurvivor, LosesOnlyWhatThePlanMarksAndKeepsLaterWrites) {
   ASSERT_NO_FATAL_FAILURE(write_pools(3, 1));
   for (SimulatedServer* server : later_servers_) server->start();
   for (SimulatedServer* server : first_servers_) server->start();
+  // A gateway that has missed the recovery reaches only the returning servers.
+  ProcessList recovered_side;
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (std::ranges::count(later_servers_, &server) + std::ranges::count(first_servers_, &server) == 0)
+      recovered_side.push_back(&server.get_process());
+  }
+  cluster_.get_network().partition({&stale_gateway_.get_process()}, recovered_side);
+  stale_gateway_.get_process().resume();
+  EXPECT_NE(cluster_.read_block(pool_ids_.front(), 0).value_or(Block()), make_block(2));
   for (int round = 0; round < 3; ++round) {
     cluster_.advance_time(40s);
     EXPECT_EQ(count_leaders(cluster_, cluster_.get_directory_group_id()), 1);

@@ -84,6 +84,17 @@ TEST_F(LedgerTest, AdmitsOnlyWhatFitsAndNamesTheResource) {
               ElementsAre("", "short of capacity", "short of IOPS", ""));
 }
 
+TEST_F(LedgerTest, RefusesAReleaseForAnotherRackOrFromBeforeARebuild) {
+  ASSERT_THAT(get_rejections(make_award({make_grant(1, 1, 1)})), ElementsAre(""));
+  proto::ReleaseRequest release = make_release(1, 2);
+  release.set_rack("former-rack");
+  EXPECT_THAT(simulation.run_task(ledger->release_grants(release)), has_error(StatusCode::kAborted, "rack"));
+  ASSERT_OK(simulation.run_task(ledger->release_grants(make_request<proto::ReleaseRequest>(1 << 20, 0))));
+  EXPECT_THAT(simulation.run_task(ledger->release_grants(make_release(1, 2))),
+              has_error(StatusCode::kAborted, "rebuilt"));
+  EXPECT_EQ(ledger->get_grants().size(), 1);
+}
+
 TEST_F(LedgerTest, OverheadIsSoldOnlyForRepairsAndReads) {
   ledger->set_hooks({.complete_bid = [](proto::Bid& bid) { bid.set_overhead_iops(300); }});
   EXPECT_THAT(get_rejections(make_award({make_grant(1, 1, 650), make_grant(2, 1, 1)})),

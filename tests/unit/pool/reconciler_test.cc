@@ -262,6 +262,23 @@ TEST_F(Reconciler, OldGrantIsReleasedOnlyAfterEveryNextReplicaHasSynchronized) {
   EXPECT_THAT(state_.get_shards()[0].grants(), SizeIs(4));
 }
 
+TEST_F(Reconciler, PartialRepairKeepsTheCopyOfAMemberThatHasRestartedInAFurtherRack) {
+  // The convergence has left two of three replicas, and has released server 4.
+  proto::PoolCommand command;
+  proto::ShardRecord& shard = *command.add_shards() = state_.get_shards()[0];
+  shard.mutable_config()->mutable_replicas()->RemoveLast();
+  shard.mutable_config()->clear_standbys();
+  shard.mutable_config()->set_is_standby_voter(false);
+  for (proto::GrantRecord& record : *shard.mutable_grants()) {
+    if (record.grant().grant_id() >= 3) record.set_state(proto::GrantRecord::RELEASING);
+  }
+  apply_command(command);
+  get_member(4).peer.server.set_rack("further-rack");
+  EXPECT_THAT(run_pass().ledger_steps[ServerId{4}].releases, IsEmpty());
+  get_member(4).peer.server.set_rack("rack-1");
+  EXPECT_THAT(run_pass().ledger_steps[ServerId{4}].releases, SizeIs(1));
+}
+
 TEST_F(Reconciler, MoveIsRedirectedIfItsDestinationStartsToDrain) {
   get_member(1).is_draining = true;
   commit_intents(run_pass().demands, {5});

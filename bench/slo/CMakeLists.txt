@@ -2,10 +2,17 @@ add_executable(slo_benchmark environment.cc repair_timeline.cc slo_benchmark.cc 
 target_include_directories(slo_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tools)
 target_link_libraries(slo_benchmark PRIVATE fedpool_simulated_cluster)
 
-add_test(NAME write_overload_is_relieved COMMAND slo_benchmark ${PROJECT_SOURCE_DIR}/tests/scenarios/write_cost.json)
-set_tests_properties(write_overload_is_relieved PROPERTIES PASS_REGULAR_EXPRESSION
-                     "window=1 missed=0 .*window=2 missed=0 .*window=3 missed=0 .*window=4 missed=0 ")
-# Only log devices also meet the first window, in which no replica has moved yet.
+function(add_write_overload_test name)
+  add_test(NAME ${name} COMMAND slo_benchmark ${ARGN} ${PROJECT_SOURCE_DIR}/tests/scenarios/write_cost.json)
+  set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION
+                       "window=1 missed=0 .*window=2 missed=0 .*window=3 missed=0 .*window=4 missed=0 ")
+endfunction()
+add_write_overload_test(write_overload_is_relieved)
+# After a serial prefill, no replica has moved when the load starts.
+foreach(seed 2 3)
+  add_write_overload_test(write_overload_is_relieved_seed_${seed} --check --serial-prefill --seed=${seed})
+endforeach()
+# Log devices meet the first window too, without any move.
 add_test(NAME log_devices_prevent_write_overload
          COMMAND slo_benchmark --log-devices ${PROJECT_SOURCE_DIR}/tests/scenarios/write_cost.json)
 set_tests_properties(log_devices_prevent_write_overload PROPERTIES PASS_REGULAR_EXPRESSION " missed=0/30 ")

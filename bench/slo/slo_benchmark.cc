@@ -35,6 +35,7 @@ struct Options {
   std::optional<uint32_t> aging_pass_count;
   std::string environment = "{}";
   bool uses_log_devices = false;
+  bool is_prefill_serial = false;
   bool is_verbose = false;
   bool is_repair_only = false;
   bool checks_expectations = false;
@@ -97,7 +98,8 @@ class ScenarioRun {
   }
 
   void run_load() {
-    cluster_.run_task(run_in_parallel(cluster_.get_simulation(), tenants_.size(), tenants_.size(),
+    cluster_.run_task(run_in_parallel(cluster_.get_simulation(), tenants_.size(),
+                                      options_.is_prefill_serial ? 1 : tenants_.size(),
                                       [&](size_t index) { return tenants_[index].prefill_volume(); }));
     // The first snapshots precede the load, and the later ones are spread over the interval.
     const Duration interval = from_seconds(options_.snapshot_interval_s);
@@ -186,8 +188,9 @@ class ScenarioRun {
 
   void check_expectations(uint64_t move_count) const {
     const json& expected = scenario_.at("expect");
-    FEDPOOL_CHECK(converged_time_ <= duration_ && healing_time_ <= from_seconds(expected.at("healthy_within_s")),
-                  "not healthy for {} s after the last event: {}", to_seconds(healing_time_), last_reason_);
+    FEDPOOL_CHECK(
+        converged_time_ <= duration_ && to_seconds(healing_time_) <= expected.value("healthy_within_s", HUGE_VAL),
+        "not healthy for {} s after the last event: {}", to_seconds(healing_time_), last_reason_);
     FEDPOOL_CHECK(move_count >= expected.value("min_move_count", 0U) &&
                       move_count <= expected.value("max_move_count", UINT64_MAX),
                   "unexpected move_count={}", move_count);
@@ -603,6 +606,7 @@ int main(int argc, char** argv) {
   app.add_option("--iops-scale", options.iops_scale, "Multiplies every pool's IOPS target")->check(CLI::PositiveNumber);
   app.add_option("--prefill-scale", options.prefill_scale, "Multiplies every pool's working set")
       ->check(CLI::Range(0.001, 1.0));
+  app.add_flag("--serial-prefill", options.is_prefill_serial, "Fills one volume at a time, which saturates no disk");
   app.add_option("--load-scale", options.load_scale, "Multiplies every tenant's request rate")
       ->check(CLI::PositiveNumber);
   app.add_option("--snapshot-interval-s", options.snapshot_interval_s, "Takes a snapshot of every volume this often")

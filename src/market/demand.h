@@ -66,6 +66,8 @@ struct ShardDemand {
   std::optional<proto::ServerRef> leaving_server;
   // The replica that is being replaced only because its server has refused to raise its grant.
   std::optional<Assignment> undersized_replica;
+  // The move is for latency alone, so no server qualifies that the replica would bring near an overload.
+  bool avoids_overload = false;
 };
 
 struct PlacementRequest {

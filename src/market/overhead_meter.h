@@ -31,7 +31,11 @@ class OverheadMeter {
   // Moving averages, of the requests within their pools' budgets.
   double tenant_iops_ = 0;
   double overhead_iops_ = 0;
+  double sustained_iops_ = 0;  // The overhead, over a longer time.
   double peak_iops_ = 0;
 };
+
+// Whether the bidder has an overhead, and with `added_iops` would exceed the load down to which it sheds replicas.
+bool is_near_overload(const proto::Bid& bid, double added_iops = 0);
 
 }  // namespace fedpool::market

@@ -9,6 +9,7 @@
 #include "market/bid.h"
 #include "market/eviction_search.h"
 #include "market/link_share.h"
+#include "market/overhead_meter.h"
 #include "market/pricing.h"
 #include "market/reclaim_plan.h"
 #include "market/shortfall.h"
@@ -94,8 +95,9 @@ class Planner {
   }
 
   void begin_shard(const ShardDemand& shard) {
-    const bool are_prices_current =
-        shard_ != nullptr && shard_->replica_count > 0 && has_equal_amounts(shard_->grant, shard.grant);
+    const bool are_prices_current = shard_ != nullptr && shard_->replica_count > 0 &&
+                                    has_equal_amounts(shard_->grant, shard.grant) &&
+                                    shard_->avoids_overload == shard.avoids_overload;
     shard_ = &shard;
     for (Bidder& bidder : bidders_) {
       if (shard.replica_count > 0 &&
@@ -126,6 +128,9 @@ class Planner {
   void update_price(Bidder& bidder) const {
     bidder.rejection = check_admission(bidder.bid, shard_->grant, get_priority(request_.purpose),
                                        find_held_metadata(bidder, shard_->grant));
+    if (bidder.rejection == Rejection::kNone && shard_->avoids_overload &&
+        is_near_overload(bidder.bid, shard_->grant.iops()))
+      bidder.rejection = Rejection::kIops;
     if (bidder.rejection == Rejection::kNone) bidder.price = pricing_.compute_replica_price(bidder, shard_->grant);
   }
 

@@ -102,8 +102,9 @@ Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member,
   response.set_resumption_token(member.get_resumption_token());
   attach_resumptions(response, member.get_resumptions());
   const shaper::DeviceHealth health = member.get_context().shaper.get_device_health();
-  response.set_fetch_weight(health.is_slow ? 1
-                                           : static_cast<uint32_t>(std::min<double>(health.declared_iops, UINT32_MAX)));
+  // One fetch that waits for a saturated device delays the whole pass.
+  const double fetch_weight = health.is_slow || health.is_saturated ? 1 : health.declared_iops;
+  response.set_fetch_weight(static_cast<uint32_t>(std::min<double>(fetch_weight, UINT32_MAX)));
   for (const VolumeId volume_id : member.list_stored_volumes()) {
     if (member.is_deleted(volume_id)) continue;
     proto::StartSyncRequest::Volume& volume = *response.add_volumes();

@@ -15,6 +15,7 @@ struct DeviceHealth {
   bool is_stalled = false;  // Has operations pending, and has completed none for seconds.
   double declared_iops = 0;
   Duration stall_duration{};  // For how long operations have been pending without any completion.
+  bool is_saturated = false;  // Write-backs take all time that the tenants leave. Set by the shaper.
 };
 
 struct DeviceCounters {

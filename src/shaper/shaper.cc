@@ -234,8 +234,10 @@ class DeadlineShaper final : public Shaper {
   [[nodiscard]] DeviceCounters get_device_counters() const override { return meter_.get_counters(); }
   [[nodiscard]] DeviceHealth get_device_health() const override {
     const auto get_severity = [](const DeviceHealth& health) { return std::pair(health.is_stalled, health.is_slow); };
-    return log_meter_ ? std::ranges::max(meter_.get_health(), log_meter_->get_health(), {}, get_severity)
-                      : meter_.get_health();
+    DeviceHealth health = meter_.get_health();
+    if (log_meter_) health = std::ranges::max(health, log_meter_->get_health(), {}, get_severity);
+    health.is_saturated = is_saturated();
+    return health;
   }
 
  private:
@@ -269,6 +271,11 @@ class DeadlineShaper final : public Shaper {
     return may_borrow && spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
   }
 
+  [[nodiscard]] bool is_saturated() const {
+    return !tiers_[kMaintenance].requests.empty() && meter_.get_utilization() > kSaturatedUtilization &&
+           scheduler_.get_time() > last_idle_dispatch_time_ + kSaturationTime;
+  }
+
   [[nodiscard]] Duration get_batch_delay(const Pool& pool, Tier tier, uint64_t write_bytes, bool is_urgent) const {
     const double weight = std::min(1.0, (meter_.get_utilization() - kMinBatchingUtilization) /
                                             (kFullBatchingUtilization - kMinBatchingUtilization));
@@ -278,12 +285,9 @@ class DeadlineShaper final : public Shaper {
     }
     const double slack_seconds = to_seconds(pool.share.p99) - 3 * (to_seconds(profile_.latency) + 1 / profile_.iops);
     // Larger batches leave device time to the store's write-backs, which would otherwise have to delay the tenants.
-    const auto& write_backs = tiers_[kMaintenance].requests;
-    const bool is_saturated = !write_backs.empty() && meter_.get_utilization() > kSaturatedUtilization &&
-                              scheduler_.get_time() > last_idle_dispatch_time_ + kSaturationTime;
+    const double fraction = is_saturated() ? 1 : kBatchDelayFraction;
     // A grant without a surcharge does not cover the cost of a lone write.
-    if (is_urgent && !is_saturated && pool.share.write_surcharge > 0) return 0s;
-    const double fraction = is_saturated ? 1 : kBatchDelayFraction;
+    if (is_urgent && !is_saturated() && pool.share.write_surcharge > 0) return 0s;
     return from_seconds(weight * std::min(fraction * slack_seconds, kMaxBatchWrites / profile_.iops));
   }
 

@@ -10,7 +10,6 @@
 #include "replication/epoch_record.h"
 #include "runtime/parallel.h"
 #include "runtime/timeout.h"
-#include "shaper/write_cost.h"
 
 namespace fedpool::pool {
 namespace {
@@ -149,35 +148,7 @@ void MemberAgent::check_device(double used_fraction) {
   if (std::exchange(context_.lacks_granted_space, lacks_granted_space) != lacks_granted_space) schedule_reports();
   const bool is_removed = context_.server.membership.is_removed(get_server_id(context_.server.get_local_server()));
   if (is_removed && !context_.ledger.is_draining() && deferred_drains_.is_empty()) defer_drain(true);
-  // The grants of any other server include the overhead.
-  if (!shaper::is_overselling(context_.ledger.get_totals().write_surcharge())) return;
-  const TimePoint now = context_.server.runtime.get_time();
-  overhead_.add_sample({now, context_.shaper.get_device_counters().io_units, context_.shaper.get_delivered_units()},
-                       used_fraction);
-  const double excess_iops = overhead_.get_excess_iops(context_.ledger.get_totals());
-  if (excess_iops > 0 && load_shedding_throttle_.try_acquire(now)) shed_load(excess_iops);
-}
-
-// The choice is random because only a replica's manager finds out whether it fits elsewhere.
-void MemberAgent::shed_load(double excess_iops) {
-  log_warning("writes overload the nearly full disk; asking managers to move {:.0f} of the granted IOPS", excess_iops);
-  std::vector<proto::Grant> candidates;
-  for (const proto::Grant& grant : context_.ledger.list_movable_grants()) {
-    const std::optional<proto::MovableGrant> listing = context_.ledger.describe_grant(grant);
-    if (!listing) continue;
-    if (listing->is_leaving()) {
-      excess_iops -= grant.iops();
-    } else {
-      candidates.push_back(grant);
-    }
-  }
-  std::ranges::shuffle(candidates, context_.server.runtime.get_random());
-  proto::MoveGrantRequest request;
-  request.set_is_overloaded(true);
-  for (; excess_iops > 0 && !candidates.empty(); candidates.pop_back()) {
-    excess_iops -= candidates.back().iops();
-    request_move(candidates.back(), request);
-  }
+  load_shedder_.check_device(used_fraction);
 }
 
 Task<> MemberAgent::announce_stop() {
@@ -350,7 +321,7 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
   const market::StandbySpace space = context_.replica_host.get_standby_space();
   bid.set_standby_bytes(space.standby_bytes + space.shared_undo_bytes);
   bid.set_shiftable_iops(shiftable_iops);
-  bid.set_overhead_iops(overhead_.get_peak_iops());
+  bid.set_overhead_iops(load_shedder_.get_overhead_iops());
   proto::Resources& provisional = *bid.mutable_provisional() = {};
   for (const auto& [pool_id, pool] : pools_) {
     provisional.set_capacity_bytes(provisional.capacity_bytes() + pool.get_provisional().capacity_bytes());

@@ -4,8 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/throttle.h"
-#include "market/overhead_meter.h"
+#include "pool/agent/load_shedder.h"
 #include "pool/agent/pool_member.h"
 #include "pool/agent/read_shift_selector.h"
 #include "pool/agent/rebalancer.h"
@@ -53,9 +52,6 @@ class MemberAgent {
   }
 
  private:
-  // Longer than a manager keeps a MoveGrantRequest.
-  static constexpr Duration kLoadSheddingInterval = 5s;
-
   market::LedgerHooks make_ledger_hooks(std::function<void()> handle_ledger_change);
   // Implements replication::LayoutRecorder.
   Task<Result<replication::VolumeAddresses>> record_layout(proto::ShardConfig config, VolumeId volume_id,
@@ -75,7 +71,6 @@ class MemberAgent {
   void publish_drain() const;
   void complete_bid(proto::Bid& bid) const;
   void reclaim_resources(const proto::ReclaimRequest& reclaim);
-  void shed_load(double excess_iops);
   void request_move(const proto::Grant& grant, proto::MoveGrantRequest request);
   [[nodiscard]] Status check_server_id(uint64_t server_id) const;
 
@@ -89,12 +84,11 @@ class MemberAgent {
   AgentContext context_;
   bool is_device_slow_ = false;
   uint64_t stored_cluster_version_ = context_.server.membership.get_cluster_record().version();
-  market::OverheadMeter overhead_;
-  Throttle load_shedding_throttle_{kLoadSheddingInterval};
   std::map<PoolId, PoolMember> pools_;
   ReadShiftSelector read_shifts_;
   Timer prune_timer_;
   Rebalancer rebalancer_{context_};
+  LoadShedder load_shedder_{context_, std::bind_front(&MemberAgent::request_move, this)};
   bool is_drain_requested_ = false;  // By the last of deferred_drains_.
   TaskScope deferred_drains_;        // Wait for a stalled disk.
   std::vector<rpc::Registration> registrations_;

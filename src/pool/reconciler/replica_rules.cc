@@ -293,6 +293,7 @@ void demand_replicas(ShardEditor& editor, const std::vector<Vacancy>& vacancies)
   } else {
     demand.shard.leaving_server = server;
   }
+  demand.shard.avoids_overload = first.cause == proto::MOVE_CAUSE_OVERLOAD || first.cause == proto::MOVE_CAUSE_LATE;
   if (first.cause == proto::MOVE_CAUSE_RESIZE) return;
   if (const auto request = observations.move_requests.find(first.replaced_grant_id);
       request != observations.move_requests.end() && request->second.cause == first.cause) {

@@ -101,6 +101,24 @@ TEST_F(AuctionTest, OnlyARepairUsesASlowServerAndOnlyAsALastResort) {
   EXPECT_THAT(list_winners(Purpose::kRepair), testing::ElementsAre("server-1", "server-1", "server-0"));
 }
 
+TEST_F(AuctionTest, MoveForLatencyLeavesItsDestinationBelowAnOverload) {
+  BidList bids(1);
+  proto::Bid& bid = *bids[0].mutable_bid() = fleet.get_ledger(fleet.add_server(kGeneration, "rack-0")).get_bid();
+  bid.set_granted_iops(600);
+  bid.set_overhead_iops(200);
+  const auto count_assignments = [&](bool avoids_overload) {
+    ShardDemand demand = make_demand(kMiB, 30, 1);
+    demand.avoids_overload = avoids_overload;
+    return make_plan({.shards = std::vector(4, demand)}, bids, fleet.get_simulation().get_random())
+        .placement.assignments.size();
+  };
+  EXPECT_EQ(count_assignments(false), 4);
+  EXPECT_EQ(count_assignments(true), 1);
+  bid.set_granted_iops(800);
+  bid.set_overhead_iops(0);
+  EXPECT_EQ(count_assignments(true), 4);
+}
+
 TEST_F(AuctionTest, RebalancesOnlyWhileTheGainIsClear) {
   add_racks(1, 1);
   PlacementRequest request{.shards = std::vector(9, make_demand(100 * kMiB, 1, 1))};

@@ -42,6 +42,20 @@ TEST_F(OverheadMeterTest, SaturatingOverheadMakesGrantsExcessive) {
   EXPECT_NEAR(get_excess_iops(), 750 - 850 / 1.6, 1);
 }
 
+TEST_F(OverheadMeterTest, OverloadIsDetectedAfterTwoSeconds) {
+  run_load({});
+  run_load({.device_iops = 1000, .tenant_iops = 625}, 1s);
+  EXPECT_EQ(get_excess_iops(), 0);
+  run_load({.device_iops = 1000, .tenant_iops = 625}, 1s);
+  EXPECT_GT(get_excess_iops(), 0);
+}
+
+TEST_F(OverheadMeterTest, BurstOfWriteBacksRaisesThePeakByHalfAtMost) {
+  run_load({.device_iops = 400, .tenant_iops = 400});
+  run_load({.device_iops = 800, .tenant_iops = 400}, 1s);
+  EXPECT_LT(meter_.get_peak_iops(), 200);
+}
+
 TEST_F(OverheadMeterTest, SaturationByARepairMovesNothing) {
   run_load({.device_iops = 1000, .tenant_iops = 400, .repair_iops = 300});
   EXPECT_EQ(get_excess_iops(), 0);

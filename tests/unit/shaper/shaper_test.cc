@@ -133,6 +133,16 @@ TEST(Shaper, RepairDoesNotOvertakeMaintenanceThatAwaitsOnePermitAtATime) {
   EXPECT_GT(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 500);
 }
 
+TEST(Shaper, MaintenanceSaturatesTheDeviceButRepairDoesNot) {
+  ShapedDevice device;
+  device.start_closed_loop(kOtherPool, IoClass::kRepair, 8);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_FALSE(device.shaper->get_device_health().is_saturated);
+  device.tasks.spawn(device.run_maintenance());
+  device.simulation.advance_time(1s);
+  EXPECT_TRUE(device.shaper->get_device_health().is_saturated);
+}
+
 TEST(Shaper, RepairThatRelievesAStandbyGetsAFifthOfTheTimeOfSaturatingMaintenance) {
   ShapedDevice device;
   device.relieves_standby = true;

@@ -52,6 +52,18 @@ Task<Result<ServerRecords>> list_group(membership::FleetClient& fleet, ServerSel
   co_return select_servers(*servers, selection);
 }
 
+// Returns an empty string unless the pool would lose its manager. `running_ids` omits the servers in maintenance.
+std::string describe_voter_loss(const proto::PoolStatus& pool, const std::set<uint64_t>& stopped_ids,
+                                const std::set<uint64_t>& running_ids) {
+  const auto is_stopped = [&](const proto::ServerRef& voter) { return stopped_ids.contains(voter.server_id()); };
+  const auto remaining_count = std::ranges::count_if(pool.voters(), [&](const proto::ServerRef& voter) {
+    return running_ids.contains(voter.server_id()) && !is_stopped(voter);
+  });
+  if (2 * remaining_count > pool.voters_size() || std::ranges::none_of(pool.voters(), is_stopped)) return "";
+  return fmt::format("only {} of {} voters would remain, so writes that need a manager would fail", remaining_count,
+                     pool.voters_size());
+}
+
 }  // namespace
 
 Status validate_maintenance_duration(Duration duration) {
@@ -206,6 +218,10 @@ Task<Result<std::vector<std::string>>> AdminClient::list_outage_effects(const Se
   if (!pools.ok()) co_return pools.status();
   proto::PlannedOutage outage;
   outage.mutable_server_ids()->Assign(server_ids.begin(), server_ids.end());
+  std::set<uint64_t> running_ids;
+  for (const proto::ServerRecord& record : servers) {
+    if (membership::is_alive(record) && record.maintenance_ms() == 0) running_ids.insert(record.server().server_id());
+  }
   std::vector<std::string> effects;
   ClusterStatus remainder{
       .racks = summarize_other_servers(servers, server_ids),
@@ -214,7 +230,8 @@ Task<Result<std::vector<std::string>>> AdminClient::list_outage_effects(const Se
     // Volumes cannot use the part of a target that has no grants.
     proto::PoolTarget& target = *pool.mutable_target();
     target.set_capacity_bytes(std::min(target.capacity_bytes(), pool.granted_bytes() / std::max(1U, target.copies())));
-    const std::string effect = pool.has_outage_effect() ? pool.outage_effect() : "no manager can tell the effect";
+    std::string effect = pool.has_outage_effect() ? pool.outage_effect() : "no manager can tell the effect";
+    if (effect.empty()) effect = describe_voter_loss(pool, server_ids, running_ids);
     if (!effect.empty()) effects.push_back(pool.name() + ": " + effect);
   }
   if (const uint64_t missing_bytes = compute_missing_bytes(remainder); missing_bytes > 0 && effects.empty()) {

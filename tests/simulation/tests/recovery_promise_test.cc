@@ -242,6 +242,50 @@ TEST(RestoreOfAVolume, FailsInFewerRacksThanCopiesAndThePlanShowsItsLoss) {
   EXPECT_TRUE(cluster.plan_recovery().value().pools().at(0).volumes().at(0).has_retention());
 }
 
+TEST(ReleaseOfAVolume, FailsInFewerRacksThanCopies) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  proto::VolumeSettings settings;
+  settings.set_is_exclusive(true);
+  ASSERT_OK(cluster.run_task(cluster.get_admin().set_volume("db", kDefaultVolumeName, settings)));
+  cluster.get_server("server-0").crash();
+  cluster.advance_time(20s);
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().release_volume("db", kDefaultVolumeName, "host-7")),
+              has_error(absl::StatusCode::kUnavailable, "not confirmed"));
+}
+
+TEST(MaintenanceOfVoters, IsRefusedIfThePoolWouldLoseItsManager) {
+  LoadedCluster cluster({.rack_count = 8, .servers_per_rack = 2});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
+  cluster.advance_time(20s);
+  Servers voters = list_voters(cluster, pool_id);
+  std::erase(voters, &get_replica(cluster, pool_id));
+  admin::ServerSelection selection{.names = {voters[0]->get_name(), voters[1]->get_name()}};
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().check_maintenance(selection)).value(), testing::IsEmpty());
+  selection.names.push_back(voters[2]->get_name());
+  EXPECT_THAT(cluster.run_task(cluster.get_admin().check_maintenance(selection)).value(),
+              testing::ElementsAre(testing::HasSubstr("only 3 of 6 voters")));
+}
+
+TEST(TombstoneOfAMissedDeletion, MayExpireOnceTheAbsentMemberHasDroppedThePool) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const auto count_retained_tombstones = [&] {
+    return std::ranges::count_if(
+        cluster.get_server("server-2").get_instance()->get_group_host().get_tombstones().tombstones(),
+        [](const auto& tombstone) { return !tombstone.absent_servers().empty(); });
+  };
+  for (const char* name : {"server-0", "server-1"}) {
+    cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+    cluster.get_server(name).crash();
+    cluster.advance_time(10s);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().delete_pool("db", /*is_forced=*/true)));
+    cluster.advance_time(30s);
+    EXPECT_EQ(count_retained_tombstones(), 1) << name;
+    cluster.get_server(name).start();
+    cluster.advance_time(5min);
+  }
+}
+
 TEST(DiskOlderThanItsGrant, ServesAgainAfterTheRecovery) {
   LoadedCluster cluster({.rack_count = 4, .servers_per_rack = 1});
   cluster.advance_time(10s);

@@ -24,6 +24,8 @@ class PoolDirectory {
   virtual Task<Result<proto::PoolRef>> find_pool(std::string pool_name) = 0;
   virtual Task<Result<proto::PoolRef>> find_pool_by_id(PoolId pool_id, bool was_registered,
                                                        proto::DirectoryPosition registered_position) = 0;
+  // Has the pool's identifier and voters, and neither shards nor volumes. Needs no quorum of the directory.
+  virtual Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name) = 0;
   virtual Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered,
                                      proto::DirectoryPosition* position) = 0;
   virtual Task<Status> unregister_pool(PoolId pool_id) = 0;

@@ -43,6 +43,11 @@ class DirectoryAdapter final : public pool::PoolDirectory {
                                                proto::DirectoryPosition registered_position) override {
     return client_.find_pool_by_id(pool_id, was_registered, std::move(registered_position));
   }
+  Task<Result<proto::PoolLayout>> fetch_layout(std::string pool_name) override {
+    proto::LayoutSelection selection;
+    selection.set_omits_shards(true);
+    return client_.fetch_layout(std::move(pool_name), std::move(selection));
+  }
   Task<Status> register_pool(proto::PoolRef pool, uint64_t revision, bool was_registered,
                              proto::DirectoryPosition* position) override {
     return client_.register_pool(std::move(pool), revision, was_registered, position);

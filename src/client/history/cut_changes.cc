@@ -141,6 +141,8 @@ Task<Result<bool>> run_cleanup_step(History& history, const SnapshotCatalog& cat
     replacement.apply_catalog(catalog.revision, {});
     history.permit_control_replacement(lost->second, std::move(replacement));
   }
+  // The writes ahead of this step may be waiting for the only copy of a block.
+  if (catalog.snapshot_ids.empty()) history.release_cuts(catalog.revision);
   History::Turn turn(history, /*is_exclusive=*/true);
   const Version start_version = history.get_ownership().get_next_version();
   FEDPOOL_CO_RETURN_IF_ERROR(co_await turn.wait());

@@ -175,7 +175,7 @@ Task<Status> History::load_control() {
   if (contents.ok() && !contents->data.empty()) control = ControlBlock::decode(contents->data);
   is_control_lost_ = absl::IsDataLoss(control.status());
   if (control.ok()) {
-    control_ = *control;
+    set_control(*control);
     // A recovery may have brought back the cut of a deleted snapshot, whose slot a resize has made live.
     for (const replication::Cut& cut : control->get_cuts()) {
       if (cut.snapshot_id <= ownership_->get_route().get_config().loss_revision()) control_.hide_cut(cut.snapshot_id);
@@ -189,6 +189,17 @@ Task<Status> History::load_control() {
   co_return co_await write_control(control_replacement_->second);
 }
 
+void History::set_control(ControlBlock control) {
+  control_ = std::move(control);
+  writer_.set_awaits_sources(control_.get_cuts().empty() ||
+                             control_.get_cuts().back().snapshot_id > released_revision_);
+}
+
+void History::release_cuts(uint64_t revision) {
+  released_revision_ = std::max(released_revision_, revision);
+  set_control(control_);
+}
+
 void History::permit_control_replacement(Version version, ControlBlock replacement) {
   control_replacement_.emplace(version, std::move(replacement));
 }
@@ -197,7 +208,7 @@ Task<Status> History::write_control(ControlBlock control) {
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await writer_.write_blocks(kControlBlock, EntryKind::kData, Buffer::copy_from(control.encode())));
   if (control != control_ && !FEDPOOL_PLANTED_BUG("snapshot.keep_preserved_blocks")) preserved_blocks_.clear();
-  control_ = std::move(control);
+  set_control(std::move(control));
   is_control_lost_ = false;
   co_return absl::OkStatus();
 }

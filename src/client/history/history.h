@@ -79,6 +79,9 @@ class History {
   // until a copy is readable again, no write is preserved, and the tenant's writes stop at the tail limit.
   void permit_control_replacement(Version version, replication::ControlBlock replacement);
 
+  // Call if the volume had no snapshot at `revision`. Unless a cut is newer, no write then waits for a lost block.
+  void release_cuts(uint64_t revision);
+
   [[nodiscard]] Ownership& get_ownership() const { return *ownership_; }
   // These three require an exclusive turn.
   [[nodiscard]] const replication::ControlBlock& get_control() const { return control_; }
@@ -92,6 +95,7 @@ class History {
   // Repeats `operation` until it succeeds or the epoch ends, and returns whether it has succeeded.
   Task<bool> repeat_until_success(std::function<Task<Status>()> operation);
   Task<Status> load_control();
+  void set_control(replication::ControlBlock control);
   Task<Status> preserve_tail(const ExtentList& tail);
   // Gives a write quorum to the entries and the control block in `tail`, which a settlement may have left on a
   // majority.
@@ -114,6 +118,7 @@ class History {
   IntrusiveList<Turn> queue_;
   size_t exclusive_count_ = 0;
   std::optional<std::pair<Version, replication::ControlBlock>> control_replacement_;
+  uint64_t released_revision_ = 0;  // See release_cuts().
   bool is_control_lost_ = false;
   bool is_draining_ = false;
   Ownership::Wakeup queue_advanced_{*ownership_};

@@ -72,7 +72,6 @@ Task<Result<BlockContents>> read_from_salvage_sources(Ownership& ownership, Vers
   for (const proto::ShardMember& source : config.salvage_sources()) {
     SalvageRead read(ownership, source);
     std::optional<replication::Reply> reply = co_await read.read_block(block);
-    if (reply && reply->header.status == ReplyStatus::kCorrupt) continue;
     if (!reply || reply->header.status != ReplyStatus::kOk || !replication::is_intact(reply->blocks, block.blocks)) {
       status = absl::UnavailableError(fmt::format("server {} may have the only intact copy of block {} of shard {}",
                                                   source.server().name(), block.blocks.begin, config.shard_index()));

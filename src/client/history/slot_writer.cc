@@ -132,6 +132,7 @@ Task<Status> SlotWriter::link_run(std::span<const Location> run, Target target) 
 Task<Result<BlockContents>> SlotWriter::read_source(BlockRange addresses, Version first_skipped) {
   for (Ownership::Wakeup wakeup(ownership_); !ownership_.has_ended(); co_await wakeup.wait_for(kSourceRetryDelay)) {
     Result<BlockContents> contents = co_await read_blocks_(addresses, QuorumRead::Mode::kData, first_skipped);
+    if (absl::IsDataLoss(contents.status()) && !awaits_sources_) co_return contents;
     if (absl::IsDataLoss(contents.status()) && has_absent_member()) continue;
     if (absl::IsDataLoss(contents.status()) && addresses.size() == 1) {
       const Result<BlockContents> corrupt =
@@ -179,7 +180,8 @@ Task<Status> SlotWriter::link_corrupt_block(Location source, Target target) {
     co_return absl::OkStatus();
   }
   // The next epoch tries again. A member that is only late may have the source.
-  if (has_absent_member()) co_return absl::UnavailableError("a member has not linked a corrupt block");
+  if (awaits_sources_ && has_absent_member())
+    co_return absl::UnavailableError("a member has not linked a corrupt block");
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_blocks(entry, EntryKind::kUnreadable));
   write.commit_as_overwritten();
   co_return absl::OkStatus();

@@ -35,10 +35,13 @@ class SlotWriter {
   Task<Result<uint64_t>> clear_prefix(BlockRange addresses);
   // Stores the present contents of `addresses` again, which must be in slots.
   Task<Status> rewrite_blocks(BlockRange addresses);
+  // Unless this is set, as it is at first, no copy waits for a server that may have the only intact contents.
+  void set_awaits_sources(bool awaits_sources) { awaits_sources_ = awaits_sources; }
 
  private:
   Task<Status> link_run(std::span<const Location> run, Target target);
-  // Waits while an absent member or salvage source may have the only intact copy. Only a single block is salvaged.
+  // Waits while an absent member or a salvage source may have the only intact copy, because no repair would find that
+  // under the address of the entry. Only a single block is salvaged.
   Task<Result<BlockContents>> read_source(BlockRange addresses, Version first_skipped);
   [[nodiscard]] bool has_absent_member() const;
   // `source` is a part of `run`.
@@ -53,6 +56,7 @@ class SlotWriter {
   Ownership& ownership_;
   std::function<bool()> is_urgent_;
   BlockReader read_blocks_;
+  bool awaits_sources_ = true;
 };
 
 }  // namespace fedpool::client

@@ -134,6 +134,7 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
   VolumeBlocks salvageable_blocks;
   std::set<std::string> unsearched_servers;
   std::set<std::string> awaited_servers;
+  std::set<std::string> faulty_servers;
   std::set<std::string> lost_control_volumes;
   VolumeBlocks hidden_blocks;
   VolumeBlocks lost_entries(/*selects_entries=*/true);
@@ -151,8 +152,12 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
         if (shard_index >= state.get_shards().size()) continue;
         const proto::ShardConfig& config = state.get_shards()[shard_index].config();
         const proto::VolumeLayout* volume = state.find_volume(VolumeId{range.volume_id()});
-        if (volume != nullptr && replication::has_unexpired_snapshot(*volume) && !config.salvage_sources().empty())
+        if (volume != nullptr && replication::has_unexpired_snapshot(*volume) && !config.salvage_sources().empty()) {
           awaited_servers.merge(list_unsearched_servers(state, observations, report));
+          for (const proto::ShardMember& source : config.salvage_sources()) {
+            if (!awaited_servers.contains(source.server().name())) faulty_servers.insert(source.server().name());
+          }
+        }
         if (is_unreadable(config, observations, report, range)) {
           if (volume != nullptr && range.end_block() > replication::kControlBlockIndex)
             lost_control_volumes.insert(volume->name());
@@ -186,6 +191,13 @@ std::vector<CorruptionReason> list_corruption_reasons(const ReplicatedState& sta
                        fmt::format("writes to volumes with snapshots may wait for the only intact copy of a corrupt "
                                    "block; restart {} or, {}",
                                    format_name_list(awaited_servers, kMaxListedRanges), kRecoveryRemedy)});
+  }
+  if (!faulty_servers.empty()) {
+    reasons.push_back(
+        {proto::POOL_STATE_DEGRADED,
+         fmt::format("writes to volumes with snapshots may wait for the last copy of a corrupt block on {}; "
+                     "end that disk fault, delete those snapshots, or stop the servers and, {}",
+                     format_name_list(faulty_servers, kMaxListedRanges), kRecoveryRemedy)});
   }
   if (!lost_control_volumes.empty()) {
     reasons.push_back({proto::POOL_STATE_UNAVAILABLE,

@@ -298,6 +298,20 @@ void add_standby_warnings(proto::PoolStatus& status, size_t unprotected_count, s
   }
 }
 
+// Prefers the replicas that have synchronized, because any other may have missed a cleanup.
+uint64_t estimate_current_slot_bytes(const proto::ShardRecord& shard, const Observations& observations) {
+  std::optional<uint64_t> max_synced_bytes;
+  uint64_t min_bytes = observations.estimate_slot_bytes(shard);
+  for (const proto::GrantRecord* replica : list_replicas(shard)) {
+    const proto::GrantReport* report = observations.find_report(*replica);
+    if (report == nullptr || !report->is_current()) continue;
+    min_bytes = std::min(min_bytes, report->slot_bytes());
+    if (report->synced_number() == shard.config().number())
+      max_synced_bytes = std::max(max_synced_bytes.value_or(0), report->slot_bytes());
+  }
+  return max_synced_bytes.value_or(min_bytes);
+}
+
 void add_snapshot_warning(proto::PoolStatus& status) {
   const uint64_t limit_bytes = get_snapshot_limit(status.target());
   if (status.snapshot_used_bytes() < limit_bytes - limit_bytes / 5) return;
@@ -323,7 +337,7 @@ struct ShardScan::Totals {
   Problems problems;
   uint64_t used_bytes = 0;
   uint64_t slot_bytes = 0;
-  uint64_t confirmed_slot_bytes = 0;
+  uint64_t current_slot_bytes = 0;
   uint32_t move_count = 0;
   std::vector<proto::MoveStatus> moves;
   size_t unprotected_count = 0;
@@ -351,7 +365,7 @@ struct ShardScan::Totals {
     inspect_copies(state, shard, observations, problems);
     used_bytes += observations.estimate_used_bytes(shard);
     slot_bytes += observations.estimate_slot_bytes(shard);
-    confirmed_slot_bytes += count_confirmed_slot_bytes(observations, shard);
+    current_slot_bytes += estimate_current_slot_bytes(shard, observations);
     if (shard.config().copies() > 1 && observations.count_usable(list_standbys(shard)) == 0) ++unprotected_count;
     if (depends_on_one_rack(shard, observations)) ++dependent_count;
     if (is_moving(shard) && ++move_count <= kMaxListedMoveCount) moves.push_back(make_move_status(shard, observations));
@@ -400,7 +414,7 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
   if (!orphan_names.empty()) {
     status.add_warnings(
         fmt::format("the sources of these clones have lost blocks, so unwritten blocks fail to read: {}; "
-                    "restore them from a backup, or delete them",
+                    "unless a disk fault ends, restore them from a backup or delete them",
                     format_name_list(orphan_names, kMaxListedNameCount)));
   }
   if (const std::vector<std::string> names = list_damaged_snapshots(state); !names.empty()) {
@@ -459,7 +473,7 @@ void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, c
   const ShardScan::Totals& totals = scan.get_totals();
   const Problems& problems = totals.problems;
   status.set_used_bytes(totals.used_bytes - std::min(totals.used_bytes, totals.slot_bytes));
-  status.set_snapshot_used_bytes(totals.confirmed_slot_bytes);
+  status.set_snapshot_used_bytes(totals.current_slot_bytes);
   status.set_move_count(totals.move_count);
   status.mutable_moves()->Assign(totals.moves.begin(), totals.moves.end());
   status.set_min_copy_count(problems.by_copy_count.empty() ? state.get_target().copies()

@@ -14,6 +14,7 @@ constexpr size_t kMaxTaskCount = 4;
 constexpr Duration kTaskTimeout = 24h;
 constexpr Duration kMinRetryDelay = 1s;
 constexpr Duration kMaxRetryDelay = 1min;
+constexpr Duration kHoldRetryDelay = 5s;
 
 }  // namespace
 
@@ -82,7 +83,14 @@ Task<Status> FlattenScheduler::run_admitted_task(proto::VolumeLayout volume, boo
   const VolumeId volume_id{volume.volume_id()};
   const uint64_t recovery_revision = get_recovery_revision(state, volume);
   // The hold may have ended with an earlier flattening, or in a recovery. The task also copies without one.
-  if (volume.source().pool_id() != 0) (co_await hold_foreign_source(context_, volume)).IgnoreError();
+  TaskScope hold_retries;
+  if (volume.source().pool_id() != 0 && !(co_await hold_foreign_source(context_, volume)).ok()) {
+    hold_retries.spawn([&]() -> Task<> {
+      do {
+        co_await sleep_for(context_.server.runtime, kHoldRetryDelay);
+      } while (!(co_await hold_foreign_source(context_, volume)).ok());
+    });
+  }
   proto::SnapshotTask task;
   task.set_pool_id(state.get_header().pool_id());
   task.set_pool_name(state.get_header().name());

@@ -12,18 +12,20 @@ constexpr Duration kHoldTimeout = 12s;
 constexpr Duration kCreationDelay = 1s;
 
 template <typename Request>
-ResponseTask<Request> send_request(const ServerContext& server, Request request) {
+ResponseTask<Request> send_request(const ServerContext& server, std::string pool_name, Request request) {
   const PoolId pool_id{request.pool_id()};
-  const Result<proto::PoolRef> pool = co_await server.directory.find_pool_by_id(pool_id, /*was_registered=*/false, {});
+  const Result<proto::PoolLayout> pool = co_await server.directory.fetch_layout(std::move(pool_name));
   if (!pool.ok()) co_return pool.status();
+  if (PoolId{pool->pool_id()} != pool_id) co_return absl::NotFoundError("the pool of the snapshot is deleted");
   consensus::LeaderClient manager(server.runtime, server.endpoint, get_group_id(pool_id),
                                   {pool->voters().begin(), pool->voters().end()});
   co_return co_await manager.call_leader(std::move(request), kHoldTimeout);
 }
 
 template <typename Request>
-ResponseTask<Request> call_source_manager(const ServerContext& server, Request request) {
-  co_return (co_await run_with_timeout(server.runtime, kHoldTimeout, send_request(server, std::move(request))))
+ResponseTask<Request> call_source_manager(const ServerContext& server, std::string pool_name, Request request) {
+  co_return (co_await run_with_timeout(server.runtime, kHoldTimeout,
+                                       send_request(server, std::move(pool_name), std::move(request))))
       .value_or(absl::UnavailableError("its pool does not answer"));
 }
 
@@ -46,7 +48,7 @@ Task<Confirmation> hold_foreign_source(ManagerContext& context, proto::VolumeLay
   request.mutable_clone()->set_pool_id(header.pool_id());
   request.mutable_clone()->set_volume_id(clone.volume_id());
   request.mutable_clone()->set_name(header.name() + "/" + clone.name());
-  const auto response = co_await call_source_manager(context.server, std::move(request));
+  const auto response = co_await call_source_manager(context.server, clone.source().pool_name(), std::move(request));
   if (!response.ok()) co_return response.status();
   co_return response->warning();
 }
@@ -61,7 +63,8 @@ Task<Confirmation> SourceHolds::create_volume(const proto::CreateVolumeRequest& 
   if (context_.state.find_volume(request.name()) == nullptr) {
     proto::ResolveNamesRequest probe;
     probe.set_pool_id(request.source().pool_id());
-    const Status status = (co_await call_source_manager(context_.server, std::move(probe))).status();
+    const Status status =
+        (co_await call_source_manager(context_.server, request.source().pool_name(), std::move(probe))).status();
     if (!status.ok()) co_return make_hold_error(status);
   }
   while (true) {

@@ -408,6 +408,24 @@ TEST(ClonesOfAPoolWithoutAManager, DelayNoOtherVolume) {
   }
 }
 
+TEST(ClonesWithoutTheDirectory, AreCreatedInAnotherPool) {
+  LoadedCluster cluster({.rack_count = 12, .servers_per_rack = 2});
+  admin::AdminClient& admin = cluster.get_admin();
+  const PoolId source_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 10s, .copy_count = 1});
+  const ExportName name{"db", "disk", "", "base"};
+  ASSERT_OK(cluster.run_task(admin.create_snapshots({name}, /*is_expendable=*/false)));
+  const PoolId pool_id = cluster.create_pool(
+      {.name = "vms", .capacity_bytes = kMiB, .iops = 10, .p99 = 10s, .copy_count = 1, .volume_bytes = 0});
+  int stopped_count = 0;
+  for (SimulatedServer* server : list_voters(cluster, cluster.get_directory_group_id())) {
+    if (server->get_instance()->get_ledger().get_grants().empty() && ++stopped_count <= 3) server->crash();
+  }
+  cluster.advance_time(30s);
+  ASSERT_EQ(cluster.find_leader(cluster.get_directory_group_id()), nullptr);
+  for (const PoolId id : {source_id, pool_id}) ASSERT_NE(cluster.find_manager(id), nullptr);
+  EXPECT_OK(cluster.run_task(admin.clone_volume(name, "vms", "a")));
+}
+
 class ClonesWithOneCopy : public Clones {
  protected:
   ClonesWithOneCopy() : Clones(1) {}

@@ -311,27 +311,63 @@ TEST_F(SnapshotLoss, LetsAFlatteningCopyTheOtherBlocksAndEnd) {
   EXPECT_THAT(cluster.get_pool_status(pool_id).warnings(), testing::Not(Contains(HasSubstr("fail to read"))));
 }
 
-TEST_F(SnapshotLoss, KeepsABlockThatIsOverwrittenWhileItIsUnreadable) {
-  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
-  ASSERT_OK(create_snapshot("later"));
-  cluster.advance_time(15s);
-  SimulatedDevice& device = get_first_holder(pool_id).get_device();
-  std::vector<uint64_t> offsets;
-  Block block(kBlockBytes);
-  for (const uint64_t index : device.get_image().list_nonzero_blocks()) {
-    device.get_image().read_bytes(index * kBlockBytes, block);
-    if (block == make_block(7)) device.corrupt_bytes(offsets.emplace_back(index * kBlockBytes), 1);
+// Block 0 of the snapshot disk@later is corrupt on its only server, which has noticed that.
+class UnreadableBlock : public SnapshotLoss {
+ protected:
+  UnreadableBlock() {
+    EXPECT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+    EXPECT_OK(create_snapshot("later"));
+    cluster.advance_time(15s);
+    const DiskImage image = server.get_device().get_image();
+    Block block(kBlockBytes);
+    for (const uint64_t index : image.list_nonzero_blocks()) {
+      image.read_bytes(index * kBlockBytes, block);
+      if (block == make_block(7)) server.get_device().corrupt_bytes(offsets.emplace_back(index * kBlockBytes), 1);
+    }
+    EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
   }
-  ASSERT_FALSE(cluster.read_block(pool_id, 0).ok());
+
+  void move_shard() {
+    ASSERT_OK(set_drain(cluster, server));
+    ASSERT_TRUE(cluster.wait_until([&] { return &get_first_holder(pool_id) != &server; }, 2min, 1s));
+    cluster.advance_time(15s);
+  }
+
+  void expect_block_after_fault() {
+    DiskImage image = server.get_device().get_image();
+    for (const uint64_t offset : offsets) image.write_bytes(offset, make_block(7));
+    server.get_device().restore_image(image);
+    EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 2min));
+    const Result<Buffer> data = cluster.run_task(open_snapshot("later")->read(0, kBlockBytes));
+    ASSERT_OK(data);
+    EXPECT_TRUE(std::ranges::equal(*data, make_block(7)));
+  }
+
+  SimulatedServer& server = get_first_holder(pool_id);
+  std::vector<uint64_t> offsets;
+};
+
+TEST_F(UnreadableBlock, StaysInItsSnapshotIfItIsOverwritten) {
   ASSERT_OK(write_past_tail_limit());
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "snapshots fail reads", 30s));
-  DiskImage image = device.get_image();
-  for (const uint64_t offset : offsets) image.write_bytes(offset, make_block(7));
-  device.restore_image(image);
-  const Result<Buffer> data = cluster.run_task(open_snapshot("later")->read(0, kBlockBytes));
-  ASSERT_OK(data);
-  EXPECT_TRUE(std::ranges::equal(*data, make_block(7)));
-  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 30s));
+  expect_block_after_fault();
+}
+
+TEST_F(UnreadableBlock, StaysInItsSnapshotIfItIsOverwrittenAfterAMove) {
+  move_shard();
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(2)));
+  cluster.advance_time(5min);
+  EXPECT_THAT(cluster.get_pool_status(pool_id).reasons(), Contains(HasSubstr("corrupt block on " + server.get_name())));
+  expect_block_after_fault();
+}
+
+TEST_F(UnreadableBlock, StopsWritesAfterAMoveUntilEverySnapshotIsDeleted) {
+  move_shard();
+  ASSERT_FALSE(write_past_tail_limit().ok());
+  for (const char* name : {"base", "later"}) ASSERT_OK(delete_snapshot(name));
+  cluster.advance_time(2min);
+  EXPECT_OK(write_past_tail_limit());
+  EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_HEALTHY, "", 2min));
 }
 
 // The clone vms/clone has one copy, and its source has three.
@@ -412,6 +448,22 @@ TEST_F(OutdatedSurvivor, ListsNoChangesSinceADamagedSource) {
   ASSERT_OK(create_snapshot("later"));
   EXPECT_THAT(cluster.run_task(open_snapshot("later")->get_changes(get_record("base").snapshot_id(), 0, kVolumeBytes)),
               has_error(StatusCode::kNotFound, "a recovery"));
+}
+
+TEST(SnapshotSpaceOfAMinority, IsReported) {
+  LoadedCluster cluster({.rack_count = 6, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 10, .p99 = 10s});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
+  ASSERT_OK(cluster.run_task(cluster.get_admin().create_snapshots({{"db", "disk", "", "old"}}, false)));
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(2)));
+  cluster.advance_time(1min);
+  const proto::PoolStatus status = cluster.get_pool_status(pool_id);
+  int stopped_count = 0;
+  for (const std::string& name : status.members()) {
+    if (name != status.manager() && ++stopped_count <= 2) cluster.get_server(name).crash();
+  }
+  cluster.advance_time(8s);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).snapshot_used_bytes(), kBlockBytes);
 }
 
 }  // namespace

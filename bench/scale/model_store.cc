@@ -39,6 +39,7 @@ class ModelStore final : public Store {
 
   [[nodiscard]] uint64_t get_recovered_position() const override { return 0; }
   void mirror_position(uint64_t* /*mirror*/) override {}
+  void mirror_finished_position(uint64_t* /*mirror*/) override {}
   Task<Result<uint64_t>> count_index_charge(ObjectId /*object_id*/, BlockRange /*blocks*/) override { co_return 0; }
   [[nodiscard]] uint64_t get_index_charge(GrantId /*grant_id*/) const override { return 0; }
 

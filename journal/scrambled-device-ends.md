@@ -14,7 +14,7 @@ The pad is the same for every sector. It is no encryption: it only has to be unk
 
 The conversion changes live blocks in place, and a power loss may keep any sectors of a write. A copy of each step in a spare region
 would do, but a full disk has none that is simple to find. Scrambling always inverts the lowest bit of a sector, so one stored bit per
-sector tells whether it is done. The bits of 1 MiB fit the superblock's own sector, which makes a step three writes.
+sector tells whether it is done. The bits of 1 MiB fit the superblock's own sector, which makes a chunk three writes.
 `ScramblingTest` cuts the power, and fails a write that stays cached, at every write of the conversion.
 
 Tests that search a small disk for tenant data no longer found it, and two of them kept passing without their fault. They now use

@@ -3,25 +3,29 @@
 #define XXH_STATIC_LINKING_ONLY
 #include <xxhash.h>
 
+#include "base/log.h"
 #include "base/test_hooks.h"
 #include "store/device_io.h"
 #include "store/joined_device.h"
-#include "store/recovery_device.h"
 
 namespace fedpool::store {
 namespace {
 
 bool get_first_bit(ByteSpan sectors, size_t sector_index) { return (sectors[sector_index * kSectorBytes] & 1) != 0; }
 
-// `blocks` is the present content of `progress.step`, in which a crash may have left any sectors scrambled.
-Buffer complete_step(const BlockScrambler& scrambler, const ScramblingProgress& progress, ByteSpan blocks) {
-  Buffer scrambled = scrambler.scramble_blocks(progress.step.address, blocks);
+// `blocks` is the present content of the pending chunk at `address`, in which a crash may have scrambled any sectors.
+Task<Status> write_pending_chunk(JoinedDevice& device, Superblock& superblock, BlockAddress address, Buffer blocks) {
+  Buffer scrambled = BlockScrambler(superblock).scramble_blocks(address, blocks);
   for (size_t index = 0; index < blocks.size() / kSectorBytes; ++index) {
-    if (get_first_bit(blocks, index) == progress.get_plain_bit(index)) continue;
+    if (get_first_bit(blocks, index) == superblock.scrambling_progress.first_bits.get_bit(index)) continue;
     FEDPOOL_COVER("store.scrambling_resumed");
-    std::ranges::copy(blocks.subspan(index * kSectorBytes, kSectorBytes), scrambled.data() + index * kSectorBytes);
+    std::ranges::copy(blocks.get_slice(index * kSectorBytes, kSectorBytes), scrambled.data() + index * kSectorBytes);
   }
-  return scrambled;
+  // Also after an interruption, because the superblock that was read may be a failed write in a cache.
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device.get_data_device(), superblock));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, address, std::move(scrambled)));
+  superblock.scrambling_progress.pending_chunk_number = 0;
+  co_return absl::OkStatus();
 }
 
 }  // namespace
@@ -29,9 +33,11 @@ Buffer complete_step(const BlockScrambler& scrambler, const ScramblingProgress& 
 BlockScrambler::BlockScrambler(const Superblock& superblock) {
   const SecretKey& key = superblock.scrambling_key;
   if (key == SecretKey{}) return;
-  scrambled_runs_ = superblock.compute_geometry().list_scrambled_runs();
+  for (size_t index = 0; const BlockRun chunk : superblock.compute_geometry().list_scrambling_chunks()) {
+    if (!superblock.scrambling_progress.plain_chunks.get_bit(index++)) append_run(chunk, scrambled_runs_);
+  }
   XXH3_generateSecret(pad_.data(), pad_.size(), key.data(), key.size());
-  pad_[0] |= 1;  // See ScramblingProgress::plain_bits.
+  pad_[0] |= 1;  // See ScramblingProgress::first_bits.
 }
 
 bool BlockScrambler::has_scrambled_block(BlockRun run) const {
@@ -79,37 +85,52 @@ ScrambledDevices::ScrambledDevices(Device& data_device, Device* log_device, cons
   if (log_device != nullptr) log_device_.emplace(*log_device, superblock, superblock.device_bytes / kBlockBytes);
 }
 
-Task<Status> scramble_plain_blocks(Device& data_device, Device* log_device, Superblock& superblock) {
-  ScramblingProgress& progress = superblock.scrambling_progress;
-  if (superblock.scrambling_key == SecretKey{} || progress.is_complete()) co_return absl::OkStatus();
-  const Geometry geometry = superblock.compute_geometry();
-  RecoveryDevice tolerant_data_device(data_device);
-  std::optional<RecoveryDevice> tolerant_log_device;
-  if (geometry.has_log_device()) tolerant_log_device.emplace(*log_device);
-  JoinedDevice device(tolerant_data_device, tolerant_log_device ? &*tolerant_log_device : nullptr, geometry);
-  const BlockScrambler scrambler(superblock);
+void start_scrambling(Superblock& superblock) {
+  superblock.scrambling_key = superblock.journal_key;
+  const size_t chunk_count = superblock.compute_geometry().list_scrambling_chunks().size();
+  for (size_t index = 0; index < chunk_count; ++index) superblock.scrambling_progress.plain_chunks.set_bit(index, true);
+}
 
-  for (BlockRun remainder : geometry.list_scrambled_runs()) {
-    remainder.remove_prefix(progress.step.address - std::min(progress.step.address, remainder.address));
-    while (remainder.block_count > 0) {
-      const bool is_resumed = progress.step.address == remainder.address && progress.step.block_count > 0;
-      const BlockRun step = remainder.remove_prefix(ScramblingProgress::kMaxStepBlocks);
-      const Result<Buffer> blocks = co_await read_run(device, step);
-      FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
-      if (is_all_zeros(*blocks)) continue;
-      if (!is_resumed) {
-        progress = {.step = step};
-        for (size_t index = 0; index < blocks->size() / kSectorBytes; ++index) {
-          if (get_first_bit(*blocks, index)) progress.set_plain_bit(index);
-        }
-      }
-      // Also for a resumed step, because the superblock that was read may be a failed write in a cache.
-      FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(data_device, superblock));
-      FEDPOOL_CO_RETURN_IF_ERROR(
-          co_await write_durably(device, step.address, complete_step(scrambler, progress, *blocks)));
+Task<Status> scramble_plain_chunks(Device& data_device, Device* log_device, Superblock& superblock) {
+  ScramblingProgress& progress = superblock.scrambling_progress;
+  const Geometry geometry = superblock.compute_geometry();
+  const std::vector<BlockRun> chunks = geometry.list_scrambling_chunks();
+  JoinedDevice device(data_device, log_device, geometry);
+  bool has_progress = false;
+  for (size_t chunk_index = 0; chunk_index < chunks.size(); ++chunk_index) {
+    if (!progress.plain_chunks.get_bit(chunk_index)) continue;
+    const Result<Buffer> blocks = co_await read_run(device, chunks[chunk_index]);
+    if (!blocks.ok()) {
+      log_warning("the blocks from block_address={} stay unscrambled until a later start can read them: {}",
+                  chunks[chunk_index].address, get_message(blocks.status()));
+      continue;
     }
+    has_progress = true;
+    progress.plain_chunks.set_bit(chunk_index, false);
+    if (is_all_zeros(*blocks)) continue;
+    progress.pending_chunk_number = chunk_index + 1;
+    for (size_t index = 0; index < blocks->size() / kSectorBytes; ++index) {
+      progress.first_bits.set_bit(index, get_first_bit(*blocks, index));
+    }
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await write_pending_chunk(device, superblock, chunks[chunk_index].address, *blocks));
   }
-  progress = ScramblingProgress::make_complete();
+  co_return has_progress ? co_await write_superblock(data_device, superblock) : absl::OkStatus();
+}
+
+Task<Status> scramble_pending_chunk(Device& data_device, Device* log_device, Superblock& superblock) {
+  const uint64_t chunk_number = superblock.scrambling_progress.pending_chunk_number;
+  if (chunk_number == 0) co_return absl::OkStatus();
+  const Geometry geometry = superblock.compute_geometry();
+  const std::vector<BlockRun> chunks = geometry.list_scrambling_chunks();
+  if (chunk_number > chunks.size()) {
+    co_return absl::DataLossError(fmt::format("the superblock is corrupt: it names chunk_number={}", chunk_number));
+  }
+  JoinedDevice device(data_device, log_device, geometry);
+  const Result<Buffer> blocks = co_await read_run(device, chunks[chunk_number - 1]);
+  FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
+  FEDPOOL_CO_RETURN_IF_ERROR(
+      co_await write_pending_chunk(device, superblock, chunks[chunk_number - 1].address, *blocks));
+  // The recovery may write to the chunk.
   co_return co_await write_superblock(data_device, superblock);
 }
 

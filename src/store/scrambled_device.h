@@ -7,7 +7,8 @@
 
 namespace fedpool::store {
 
-// Scrambles the blocks of Geometry::list_scrambled_runs(). Has no effect if the scrambling key is zero.
+// Scrambles the blocks of Geometry::list_scrambling_chunks(), except the chunks that the superblock lists as plain. Has
+// no effect if the scrambling key is zero.
 class BlockScrambler {
  public:
   explicit BlockScrambler(const Superblock& superblock);
@@ -17,7 +18,7 @@ class BlockScrambler {
   [[nodiscard]] Buffer scramble_blocks(BlockAddress address, ByteSpan blocks) const;
 
  private:
-  std::vector<BlockRun> scrambled_runs_;
+  RunList scrambled_runs_;
   std::array<uint8_t, kSectorBytes> pad_{};
 };
 
@@ -56,8 +57,11 @@ class ScrambledDevices {
   std::optional<ScrambledDevice> log_device_;
 };
 
-// Scrambles in place what an older format has left plain, and records the progress in `superblock`. Has no effect
-// before the superblock has a scrambling key. After a crash, call it again before any other read of those blocks.
-Task<Status> scramble_plain_blocks(Device& data_device, Device* log_device, Superblock& superblock);
+// Gives the superblock of an existing store its scrambling key. All its chunks are then plain.
+void start_scrambling(Superblock& superblock);
+// Scrambles the plain chunks in place, and records that in `superblock`. A chunk that cannot be read stays plain.
+Task<Status> scramble_plain_chunks(Device& data_device, Device* log_device, Superblock& superblock);
+// Completes the chunk at which that function was interrupted, if any. Call it before any other read of a chunk.
+Task<Status> scramble_pending_chunk(Device& data_device, Device* log_device, Superblock& superblock);
 
 }  // namespace fedpool::store

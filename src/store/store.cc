@@ -268,7 +268,7 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   FEDPOOL_CO_RETURN_IF_ERROR(co_await check_log_device(options.log_device, superblock));
   Result<std::unique_ptr<StoreState>> state;
   if (existing->has_value()) {
-    FEDPOOL_CO_RETURN_IF_ERROR(co_await scramble_plain_blocks(device, options.log_device, superblock));
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await scramble_pending_chunk(device, options.log_device, superblock));
     *existing = superblock;
     ScrambledDevices devices(device, options.log_device, superblock);
     state = co_await recover_state(runtime, devices.get_data_device(), devices.get_log_device(), superblock,
@@ -277,7 +277,6 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   } else {
     state = std::make_unique<StoreState>(compute_geometry(device_bytes), options.memory_limit_bytes);
     superblock.server_id = runtime.get_random().draw_id<ServerId>();
-    superblock.scrambling_progress = ScramblingProgress::make_complete();
   }
   if (options.log_device != nullptr && superblock.log_block_count == 0) {
     superblock.log_block_count =
@@ -287,11 +286,12 @@ Task<Result<std::unique_ptr<Store>>> open_store(Runtime& runtime, Device& device
   // The new key invalidates whatever the previous run wrote past the end of its journal.
   runtime.fill_secure_random(superblock.journal_key);
   if ((superblock.required_features & kKeyedChecksumsFeature) == 0) superblock.checksum_key = superblock.journal_key;
-  if (superblock.scrambling_key == SecretKey{}) superblock.scrambling_key = superblock.journal_key;
+  if (!existing->has_value()) superblock.scrambling_key = superblock.journal_key;
+  if (superblock.scrambling_key == SecretKey{}) start_scrambling(superblock);
   superblock.format_version = kFormatVersion;
   superblock.required_features = kSupportedFeatures;
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_labels(device, options.log_device, superblock, *existing));
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await scramble_plain_blocks(device, options.log_device, superblock));
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await scramble_plain_chunks(device, options.log_device, superblock));
   co_return std::make_unique<DeviceStore>(runtime, device, superblock, !existing->has_value(), *std::move(state),
                                           std::move(options));
 }

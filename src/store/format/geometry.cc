@@ -8,9 +8,6 @@ namespace {
 // Three times the size of the extent of a single block, which allows for parity and for pages that are half empty.
 constexpr uint64_t kPageBytesPerBlock = 40;
 
-// libblkid reads up to the block at 4 MiB (LUKS2), and less than 2 MiB before the end (Promise RAID).
-constexpr uint64_t kProbedBlocks = 4 * kMiB / kBlockBytes + 1;
-
 // Takes the pages from the inner ends of both checkpoint regions, so that the data region is the same in every version.
 void add_index_pages(uint64_t device_blocks, Geometry& geometry) {
   const uint64_t half_blocks = divide_rounding_up(device_blocks * kPageBytesPerBlock / 2, kBlockBytes);
@@ -29,13 +26,15 @@ void add_index_pages(uint64_t device_blocks, Geometry& geometry) {
 
 }  // namespace
 
-std::vector<BlockRun> Geometry::list_scrambled_runs() const {
+std::vector<BlockRun> Geometry::list_scrambling_chunks() const {
   BlockRun remainder = data;
   const BlockRun first = remainder.remove_prefix(kProbedBlocks - std::min(kProbedBlocks, data.address));
   remainder.remove_prefix(remainder.block_count - std::min(kProbedBlocks, remainder.block_count));
-  std::vector<BlockRun> runs{first, remainder, log};
-  std::erase_if(runs, [](BlockRun run) { return run.block_count == 0; });
-  return runs;
+  std::vector<BlockRun> chunks;
+  for (BlockRun run : {first, remainder, log}) {
+    while (run.block_count > 0) chunks.push_back(run.remove_prefix(kScramblingChunkBlocks));
+  }
+  return chunks;
 }
 
 uint64_t Geometry::get_spare_blocks() const {

@@ -72,6 +72,12 @@ inline constexpr uint64_t kMinSplitLeafBytes = 2 * kKiB;
 // A checkpoint has this much room above Geometry::index_capacity_bytes.
 inline constexpr uint64_t kIndexReserveBytes = 7 * kKiB;
 
+// libblkid reads up to the block at 4 MiB (LUKS2), and less than 2 MiB before the end (Promise RAID).
+inline constexpr uint64_t kProbedBlocks = 4 * kMiB / kBlockBytes + 1;
+inline constexpr uint64_t kScramblingChunkBlocks = 256;
+inline constexpr size_t kMaxScramblingChunks =
+    2 * divide_rounding_up(kProbedBlocks, kScramblingChunkBlocks) + kMaxLogBlocks / kScramblingChunkBlocks;
+
 // A page takes two blocks at least. So many of the data region may hold pages if their own region has no free ones.
 inline constexpr uint32_t kMinPageBlocks = 2;
 
@@ -94,8 +100,8 @@ struct Geometry {
   [[nodiscard]] BlockRun get_block_region() const {
     return {data.address, std::max(data.get_end(), log.get_end()) - data.address};
   }
-  // Returns the addresses of the blocks that a BlockScrambler changes, in ascending order.
-  [[nodiscard]] std::vector<BlockRun> list_scrambled_runs() const;
+  // Returns the blocks that a BlockScrambler changes, in ascending chunks of up to kScramblingChunkBlocks.
+  [[nodiscard]] std::vector<BlockRun> list_scrambling_chunks() const;
   // Returns how many blocks stay free beside the capacity and the retained blocks.
   [[nodiscard]] uint64_t get_spare_blocks() const;
   [[nodiscard]] uint64_t get_page_count() const { return journal.block_count / page_copy_count; }

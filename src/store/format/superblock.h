@@ -33,20 +33,24 @@ struct CheckpointLocation {
 // The unit that a device writes atomically.
 inline constexpr size_t kSectorBytes = 512;
 
-// The state of the conversion of an older format by scramble_plain_blocks().
+// Bit i is bit i % 8 of byte i / 8.
+template <size_t kBitCount>
+struct StoredBits {
+  std::array<uint8_t, round_up(kBitCount, 64) / 8> bytes{};
+
+  [[nodiscard]] bool get_bit(size_t index) const { return (bytes[index / 8] >> index % 8 & 1) != 0; }
+  void set_bit(size_t index, bool is_set) {
+    if (get_bit(index) != is_set) bytes[index / 8] ^= 1 << index % 8;
+  }
+};
+
+// The state of the conversion of an older format, by the indices of Geometry::list_scrambling_chunks().
 struct ScramblingProgress {
-  static constexpr uint64_t kMaxStepBlocks = 256;
-
-  // The blocks before it are converted, and those after it are not.
-  BlockRun step;
-  // The lowest bit of each sector of `step` before the conversion. Scrambling inverts it in each sector that it
-  // changes.
-  std::array<uint8_t, kMaxStepBlocks * kBlockBytes / kSectorBytes / 8> plain_bits{};
-
-  static ScramblingProgress make_complete() { return {.step = {UINT64_MAX, 0}}; }
-  [[nodiscard]] bool is_complete() const { return step.address == UINT64_MAX; }
-  [[nodiscard]] bool get_plain_bit(size_t index) const { return (plain_bits[index / 8] >> index % 8 & 1) != 0; }
-  void set_plain_bit(size_t index) { plain_bits[index / 8] |= 1 << index % 8; }
+  StoredBits<kMaxScramblingChunks> plain_chunks;
+  // 1 plus the index of the chunk that may have both plain and scrambled sectors, or 0.
+  uint64_t pending_chunk_number = 0;
+  // The lowest bit of each plain sector of that chunk. Scrambling inverts it in each sector that it changes.
+  StoredBits<kScramblingChunkBlocks * kBlockBytes / kSectorBytes> first_bits;
 };
 
 // The root of the on-disk state. It lies within one sector, so a write of it cannot be torn.

@@ -55,7 +55,7 @@ class ScramblingTest : public testing::Test, protected StoreHarness {
     ScrambledDevices devices(device, get_log_device(), superblock);
     JoinedDevice source(devices.get_data_device(), devices.get_log_device(), geometry);
     JoinedDevice destination(device, get_log_device(), geometry);
-    for (const BlockRun run : geometry.list_scrambled_runs()) {
+    for (const BlockRun run : geometry.list_scrambling_chunks()) {
       const Buffer blocks = simulation.run_task(read_run(source, run)).value();
       ASSERT_OK(simulation.run_task(write_durably(destination, run.address, blocks)));
     }
@@ -73,12 +73,16 @@ class ScramblingTest : public testing::Test, protected StoreHarness {
             count_plain_sectors(log_device->get_image(), 0, log_device->get_size_bytes())};
   }
 
-  void expect_whole_and_scrambled() {
-    ASSERT_OK(open());
+  void expect_all_blocks() {
     EXPECT_EQ(store->get_capacity_bytes(), to_byte_count(versions_.size()));
     for (uint64_t index = 0; index < versions_.size(); ++index) {
       ASSERT_TRUE(has_data({index, index + 1}, versions_[index])) << index;
     }
+  }
+
+  void expect_whole_and_scrambled() {
+    ASSERT_OK(open());
+    expect_all_blocks();
     crash();
     EXPECT_THAT(count_probed_plain_sectors(), testing::Each(0));
   }
@@ -132,6 +136,20 @@ TEST_F(ScramblingTest, FullStoreOfFormat5IsConvertedAtItsFirstStart) {
   ASSERT_NO_FATAL_FAILURE(convert_to_format_5());
   expect_whole_and_scrambled();
   EXPECT_EQ(get_superblock().format_version, 6);
+}
+
+TEST_F(ScramblingTest, ChunkWithAnUnreadableBlockStaysPlainUntilALaterStart) {
+  ASSERT_NO_FATAL_FAILURE(convert_to_format_5());
+  const BlockRun chunk = get_superblock().compute_geometry().list_scrambling_chunks().at(1);
+  faults.unreadable_addresses = {chunk.address + 7};
+  faults.stalled_writes = chunk;
+  ASSERT_OK(open());
+  faults.unreadable_addresses.clear();
+  faults.stalled_writes = {};
+  expect_all_blocks();
+  crash();
+  EXPECT_THAT(count_probed_plain_sectors(), testing::ElementsAre(testing::Gt(0), 0, 0));
+  expect_whole_and_scrambled();
 }
 
 TEST_F(ScramblingTest, ConversionSurvivesPowerLossesAtEveryWrite) {

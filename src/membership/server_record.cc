@@ -92,7 +92,9 @@ RecordPointers select_newest_identities(RecordPointers records) {
     const auto namesakes = selected | std::views::reverse | std::views::take_while([&](const auto* other) {
                              return other->server().name() == server.name();
                            });
-    const auto is_successor = [&](const auto* other) { return may_be_successor(other->server(), server); };
+    const auto is_successor = [&](const auto* other) {
+      return !other->server().is_renamed() && may_be_successor(other->server(), server);
+    };
     if (is_alive(*record) || (!record->is_removed() && std::ranges::none_of(namesakes, is_successor)))
       selected.push_back(record);
   }

@@ -35,8 +35,8 @@ bool is_newer_record(const proto::ServerRecord& left, const proto::ServerRecord&
 bool is_newer_identity(const proto::ServerRecord& left, const proto::ServerRecord& right);
 // Whether `server` may have replaced `namesake`, rather than being another host with the same name.
 bool may_be_successor(const proto::ServerRef& server, const proto::ServerRef& namesake);
-// Omits each silent server that is removed or has a newer namesake in its rack or at its address, and sorts the others
-// by name.
+// Omits each silent server that is removed or has a newer namesake in its rack or at its address that was never
+// renamed. Sorts the others by name.
 RecordPointers select_newest_identities(RecordPointers records);
 
 // Omits a silent server whose name has a newer identity. down_count includes the suspected servers.

@@ -44,9 +44,10 @@ void truncate_history(proto::DiskHistory& history, int length) {
   history.set_is_truncated(true);
 }
 
-// No later confirmation covers any but the newest incarnation of `history`.
+// No later confirmation covers an incarnation that the newest one of `history` does not continue.
 void exclude_earlier_incarnations(proto::DiskHistory& history) {
-  history.mutable_address_checksums()->Truncate(1);
+  history.mutable_address_checksums()->Truncate(
+      std::min<int>(history.continued_count(), history.address_checksums_size()));
   history.mutable_address_checksums()->Resize(history.incarnations_size(), 0);
 }
 
@@ -110,7 +111,7 @@ Task<> RollbackDetector::start() {
   record_.set_record_id(choose_host_record_id(previous, is_continued));
   const bool has_other_record = previous.host_record_id() != 0 && previous.host_record_id() != record_.record_id();
   extend_history(previous, is_continued, is_match);
-  if (is_old || has_other_record) exclude_earlier_incarnations(history_);
+  if (memory[kVerdictIndex] == kRolledBack || has_other_record) exclude_earlier_incarnations(history_);
   update_evidence();
 
   // The next commit may make an old disk match the record, and claims that a record exists, so the record comes first.
@@ -202,8 +203,11 @@ void RollbackDetector::extend_history(const proto::DiskHistory& previous, bool i
   history_.set_matched_count(extend_count(previous.matched_count(), is_continued || is_match));
   history_.set_host_record_id(record_.record_id());
   history_.set_name_checksum(compute_crc32c(to_bytes(options_.name)));
-  history_.set_is_renamed(previous.is_renamed() ||
-                          (previous.has_name_checksum() && previous.name_checksum() != history_.name_checksum()));
+  // Version 0.5.0 has stored no name. Servers that swap their disks also swap their addresses.
+  const auto& addresses = history_.address_checksums();
+  const bool has_other_name = previous.has_name_checksum() ? previous.name_checksum() != history_.name_checksum()
+                                                           : addresses.size() > 1 && addresses[1] != addresses[0];
+  history_.set_is_renamed(previous.is_renamed() || has_other_name);
   history_.set_is_truncated(previous.is_truncated());
   truncate_history(history_, kMaxHistoryLength);
 }

@@ -36,7 +36,7 @@ class RollbackDetector {
   void trust_host_record();
   // Whether the host record marks the disk as old for later boots too.
   [[nodiscard]] bool has_recorded_rollback() const { return record_.is_rolled_back(); }
-  // Call once every member and every Raft replica has caught up. The evidence keeps the verdict until the next reboot.
+  // Call once every member has caught up. The evidence keeps the verdict until the next reboot.
   Task<> erase_recorded_rollback();
   // Returns once the host record covers every completed commit, or has_host_record() is false.
   Task<> sync_host_record() { return writer_.sync_record(); }

@@ -265,9 +265,10 @@ class StorageServer final : public Server {
            std::ranges::none_of(group_host_->list_replicas(), &proto::GroupReplicaState::is_recovering);
   }
 
-  // A permanent verdict would prevent the resumption and `server confirm` after every later reboot.
+  // A permanent verdict would prevent the resumption and `server confirm` after every later reboot. A Raft replica
+  // may never recover, and needs no verdict, because no confirmation covers its state from before the rollback.
   Task<> erase_rollback_after_catch_up() {
-    while (!has_caught_up() || FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
+    while (!are_grants_current() || FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
       co_await sleep_for(runtime_, kCatchUpPollInterval);
     }
     co_await detector_->erase_recorded_rollback();

@@ -6,10 +6,13 @@ it, it elected a manager without a commit, and a volume with acknowledged writes
 **Cause.** The verdict left the host record once all grants were current, which ignored the Raft replicas. A confirmation then
 covered every incarnation of the history, also those from before the rollback.
 
-**Fix.** The verdict also waits for the Raft replicas. Independently, a start that finds its disk old clears the addresses of all
-earlier incarnations, so that no confirmation ever covers them. That holds for any state that refers to an incarnation, whenever
-the verdict ends.
+**Fix.** A start that finds its disk old clears the addresses of all earlier incarnations, so that no confirmation ever covers them.
+That holds for any state that refers to an incarnation, whenever the verdict ends.
 
-**Cost.** `server confirm` refuses such a disk for as long as one of its groups cannot recover.
+**Failed attempt.** The verdict also waited for the Raft replicas. A second tester showed that the replica of a deleted pool may never
+recover. The disk then stayed old at every boot, and blocked reads.
 
-**Tests.** `OldDiskVerdict.OutlastsARebootWhileARaftReplicaRecovers`, `NoLaterConfirmationCoversAnIncarnationBeforeTheRollback`.
+**Cost.** `server confirm` succeeds on such a disk, and yet its old Raft replicas wait for their peers.
+
+**Tests.** `OldDiskVerdict.EndsAlthoughARaftReplicaRecoversButNoConfirmationEndsThatRecovery`,
+`NoLaterConfirmationCoversAnIncarnationBeforeTheRollback`.

@@ -1,6 +1,7 @@
 // The disks of a host that swap their device paths, and thereby their names, are not taken for lost.
 
 #include "base/server_ref.h"
+#include "server/rollback_detector.pb.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -33,11 +34,28 @@ TEST_F(SwappedDisks, MoveNoDataAndReplaceNoDisk) {
     first.start();
     cluster_.advance_time(20s);
     EXPECT_FALSE(has_replaced_disk(first.get_instance()->get_ref(), former));
+    const auto racks = first.get_instance()->get_membership().get_rack_summaries();
+    EXPECT_EQ(std::ranges::find(racks, first.get_rack(), &proto::RackSummary::rack)->down_count(), 1);
     second.start();
     cluster_.advance_time(1min);
   }
   EXPECT_OK(cluster_.verify_final_state());
   EXPECT_EQ(cluster_.get_counters(pool_id_).started_move_count(), 0);
+}
+
+TEST_F(SwappedDisks, DiskOfRelease050AtAnotherAddressCountsAsRenamed) {
+  for (const bool has_other_address : {false, true}) {
+    SimulatedServer& server = cluster_.get_plain_member(pool_id_);
+    store::Store& store = server.get_instance()->get_store();
+    proto::DiskHistory history;
+    ASSERT_TRUE(history.ParseFromString(store.get_metadata("server/history").value()));
+    history.clear_name_checksum();
+    if (has_other_address) history.set_address_checksums(0, history.address_checksums(0) + 1);
+    ASSERT_OK(cluster_.run_task(store.commit_metadata({{"server/history", history.SerializeAsString()}})));
+    restart_server(server);
+    cluster_.advance_time(20s);
+    EXPECT_EQ(server.get_instance()->get_ref().is_renamed(), has_other_address);
+  }
 }
 
 TEST_F(SwappedDisks, EmptyDiskIsStillRepairedAtOnce) {

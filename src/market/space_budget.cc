@@ -19,6 +19,9 @@ constexpr uint64_t kMaxGrowthFactor = static_cast<uint64_t>(WritePriority::kPipe
 // quorum. No space is set aside for it, because the allowance of a grant of 800 MiB already holds as much.
 uint64_t get_oldest_write_bytes(uint64_t own_bytes) { return 2 * std::clamp(own_bytes / 400, 64 * kKiB, kMiB); }
 
+// The first object of a standby is free, like that of a replica.
+constexpr uint64_t kFreeIndexCharge = 64 * kKiB;
+
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 void add_usage(GrantUsage& total, const GrantUsage& usage, int sign = 1) {
@@ -136,7 +139,9 @@ SpaceBudget::Totals SpaceBudget::compute_totals(WritePriority priority) const {
   for (const auto& [grant_id, grant] : grants_) {
     const GrantUsage usage = get_usage(grant_id, *grant);
     totals.ungranted_bytes = subtract_saturating(totals.ungranted_bytes, grant->own_bytes);
-    if (grant->own_bytes == 0) totals.standby_bytes += std::max(usage.data_bytes, store_.get_index_charge(grant_id));
+    if (grant->own_bytes == 0)
+      totals.standby_bytes +=
+          std::max(usage.data_bytes, subtract_saturating(store_.get_index_charge(grant_id), kFreeIndexCharge));
     totals.shared_undo_bytes += compute_excess_bytes(usage, grant->own_bytes, priority);
   }
   return totals;

@@ -443,6 +443,7 @@ ReplicaStatus Member::get_status() const {
   status.is_superseded = resumption_record_.is_superseded();
   status.used_bytes = context_.store.get_used_bytes(grant_id_);
   status.slot_bytes = slot_counter_.get_slot_bytes();
+  status.slot_index_bytes = slot_counter_.get_index_bytes();
   status.has_uncounted_slots = slot_counter_.has_uncounted_slots();
   suspect_blocks_.fill_status(status);
   if (unreadable_range_) status.hidden_range = unreadable_range_;

@@ -281,7 +281,8 @@ class Member {
   size_t deleted_volume_count_ = 0;  // At the last set_volumes().
   SuspectBlocks suspect_blocks_{context_.metadata, grant_id_};
   SealSpace seal_space_{context_.metadata, grant_id_};
-  SlotCounter slot_counter_{context_.runtime, context_.store, grant_id_, [this] { notify_listener(); }};
+  SlotCounter slot_counter_{context_.runtime, context_.endpoint, context_.store, grant_id_,
+                            [this] { notify_listener(); }};
   uint64_t write_count_ = 0;
   IntrusiveList<RunningWrite> running_writes_;
   Condition write_completed_;

@@ -36,7 +36,8 @@ struct ReplicaStatus {
   bool is_superseded = false;     // See replication/resumption_record.h.
   bool lacks_seal_space = false;  // The metadata map has refused a seal since the last synchronization.
   uint64_t used_bytes = 0;
-  uint64_t slot_bytes = 0;  // The part of that in the slots of snapshots. See SlotCounter.
+  uint64_t slot_bytes = 0;  // The space of the slots of snapshots. See SlotCounter.
+  uint64_t slot_index_bytes = 0;
   bool has_uncounted_slots = false;
   uint64_t copied_bytes = 0;                 // Fetched from peers since the process started.
   uint64_t corrupt_block_count = 0;          // Detected and not yet repaired.

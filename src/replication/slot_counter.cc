@@ -44,9 +44,13 @@ Task<> SlotCounter::count_changes() {
       const auto count = counts_.find(volume_id);
       if (count == counts_.end()) continue;
       // After a read error, the previous count stays until the next write.
-      const Result<uint64_t> byte_count =
-          co_await store_.count_data_bytes({grant_id_, volume_id}, {count->second.slot_blocks, kControlBlockIndex});
-      if (byte_count.ok()) set_count(count->second, *byte_count);
+      const BlockRange slots{count->second.slot_blocks, kControlBlockIndex};
+      const Result<uint64_t> data_bytes = co_await store_.count_data_bytes({grant_id_, volume_id}, slots);
+      Result<uint64_t> index_charge = 0;
+      // A manager of release 0.5.0 would count the charge toward the snapshot limit.
+      if (endpoint_.is_version_gate_open())
+        index_charge = co_await store_.count_index_charge({grant_id_, volume_id}, slots);
+      if (data_bytes.ok() && index_charge.ok()) set_count(count->second, *data_bytes, *index_charge);
     }
     uncounted_bytes_ -= counted_bytes;
     // The manager learns of growth in ever smaller steps as the allowance runs out.
@@ -65,7 +69,7 @@ void SlotCounter::apply_volumes() {
     if (volumes_->slot_blocks.contains(count->first)) {
       ++count;
     } else {
-      set_count(count->second, 0);
+      set_count(count->second, 0, 0);
       count = counts_.erase(count);
     }
   }
@@ -74,7 +78,9 @@ void SlotCounter::apply_volumes() {
   }
 }
 
-void SlotCounter::set_count(Count& count, uint64_t byte_count) {
+void SlotCounter::set_count(Count& count, uint64_t data_bytes, uint64_t index_charge) {
+  const uint64_t byte_count = std::max(data_bytes, index_charge);
+  index_bytes_ += byte_count - data_bytes - std::exchange(count.index_bytes, byte_count - data_bytes);
   has_unreported_decrease_ |= byte_count < count.byte_count;
   slot_bytes_ += byte_count - std::exchange(count.byte_count, byte_count);
   reported_bytes_ = std::min(reported_bytes_, slot_bytes_);

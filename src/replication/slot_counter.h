@@ -7,18 +7,24 @@
 
 #include "base/task_scope.h"
 #include "replication/volume_set.h"
+#include "rpc/endpoint.h"
 #include "runtime/scheduler.h"
 #include "store/block_store.h"
 
 namespace fedpool::replication {
 
-// Counts the data in the snapshot slots of one grant, in the background, and compares it with the grant's allowance.
+// Counts the space of the snapshot slots of one grant, in the background, and compares it with the grant's allowance.
 // It refuses nothing, because a slot must take what an acknowledged write has replaced.
 class SlotCounter {
  public:
   // `request_report` runs when the manager should learn the count.
-  SlotCounter(Scheduler& scheduler, store::BlockStore& store, GrantId grant_id, std::function<void()> request_report)
-      : scheduler_(scheduler), store_(store), grant_id_(grant_id), request_report_(std::move(request_report)) {}
+  SlotCounter(Scheduler& scheduler, const rpc::Endpoint& endpoint, store::BlockStore& store, GrantId grant_id,
+              std::function<void()> request_report)
+      : scheduler_(scheduler),
+        endpoint_(endpoint),
+        store_(store),
+        grant_id_(grant_id),
+        request_report_(std::move(request_report)) {}
 
   void set_allowance(uint64_t allowance_bytes) { allowance_bytes_ = allowance_bytes; }
   // Call again after each change of `volumes`.
@@ -26,7 +32,10 @@ class SlotCounter {
   // Call after each write to the store.
   void record_write(VolumeId volume_id, BlockRange blocks);
 
+  // The slots of each volume count with their data, or with their index charge if that is more.
   [[nodiscard]] uint64_t get_slot_bytes() const { return slot_bytes_; }
+  // Returns the part of that which is no data.
+  [[nodiscard]] uint64_t get_index_bytes() const { return index_bytes_; }
   // Whether get_slot_bytes() still lacks the slots that were stored before the start.
   [[nodiscard]] bool has_uncounted_slots() const { return !has_counted_ && is_counting_; }
   // Takes each write since the last count for new data.
@@ -36,15 +45,17 @@ class SlotCounter {
   struct Count {
     uint64_t slot_blocks = 0;
     uint64_t byte_count = 0;
+    uint64_t index_bytes = 0;
   };
 
   void maybe_start_counting();
   Task<> count_changes();
   void apply_volumes();
-  void set_count(Count& count, uint64_t byte_count);
+  void set_count(Count& count, uint64_t data_bytes, uint64_t index_charge);
   void report_count();
 
   Scheduler& scheduler_;
+  const rpc::Endpoint& endpoint_;
   store::BlockStore& store_;
   GrantId grant_id_;
   std::function<void()> request_report_;
@@ -53,6 +64,7 @@ class SlotCounter {
   std::set<VolumeId> changed_ids_;
   uint64_t allowance_bytes_ = 0;
   uint64_t slot_bytes_ = 0;  // The sum over counts_.
+  uint64_t index_bytes_ = 0;
   uint64_t uncounted_bytes_ = 0;
   uint64_t reported_bytes_ = 0;
   TimePoint report_time_;

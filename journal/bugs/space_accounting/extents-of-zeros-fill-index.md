@@ -11,6 +11,6 @@ with their data or their charge, whichever is more. The snapshot limit and the u
 **Rejected.** A count of extents in each stored summary. It changes the disk format, and old leaves would have to be read once. The
 size of a leaf's page is resident already, and is what fills the region.
 
-**Cost.** About 1.5 KiB of capacity per extent of zeros, and 64 KiB per object on a standby.
+**Cost.** About 1.5 KiB of capacity per extent of zeros, and 64 KiB for each object of a standby but its first.
 
-**Tests.** `IndexChargeTest`, `SlotCounterTest`.
+**Tests.** `IndexChargeTest`, `SnapshotSpace.CoversTheIndexOfEntriesOfZerosWithoutCountingThemAsUsed`.

@@ -65,6 +65,7 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
   report.set_seal_digest(status.seal_digest);
   report.set_used_bytes(status.used_bytes);
   report.set_slot_bytes(status.slot_bytes);
+  report.set_slot_index_bytes(status.slot_index_bytes);
   report.set_has_uncounted_slots(status.has_uncounted_slots);
   report.set_copied_bytes(status.copied_bytes);
   report.set_corrupt_block_count(status.corrupt_block_count);

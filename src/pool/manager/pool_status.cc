@@ -301,13 +301,13 @@ void add_standby_warnings(proto::PoolStatus& status, size_t unprotected_count, s
 // Prefers the replicas that have synchronized, because any other may have missed a cleanup.
 uint64_t estimate_current_slot_bytes(const proto::ShardRecord& shard, const Observations& observations) {
   std::optional<uint64_t> max_synced_bytes;
-  uint64_t min_bytes = observations.estimate_slot_bytes(shard);
+  uint64_t min_bytes = observations.estimate_slot_data_bytes(shard);
   for (const proto::GrantRecord* replica : list_replicas(shard)) {
     const proto::GrantReport* report = observations.find_report(*replica);
     if (report == nullptr || !report->is_current()) continue;
-    min_bytes = std::min(min_bytes, report->slot_bytes());
+    min_bytes = std::min(min_bytes, get_slot_data_bytes(*report));
     if (report->synced_number() == shard.config().number())
-      max_synced_bytes = std::max(max_synced_bytes.value_or(0), report->slot_bytes());
+      max_synced_bytes = std::max(max_synced_bytes.value_or(0), get_slot_data_bytes(*report));
   }
   return max_synced_bytes.value_or(min_bytes);
 }
@@ -364,7 +364,7 @@ struct ShardScan::Totals {
     if (!shard.has_config()) return;
     inspect_copies(state, shard, observations, problems);
     used_bytes += observations.estimate_used_bytes(shard);
-    slot_bytes += observations.estimate_slot_bytes(shard);
+    slot_bytes += observations.estimate_slot_data_bytes(shard);
     current_slot_bytes += estimate_current_slot_bytes(shard, observations);
     if (shard.config().copies() > 1 && observations.count_usable(list_standbys(shard)) == 0) ++unprotected_count;
     if (depends_on_one_rack(shard, observations)) ++dependent_count;
@@ -408,6 +408,11 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
     if (volume.has_rollback()) *volume_status.mutable_rollback() = volume.rollback();
     if (volume.has_source()) *volume_status.mutable_source() = volume.source();
     if (is_source_incomplete(state, volume)) orphan_names.push_back(volume.name());
+    if (const auto prefix = replication::find_addressable_prefix(volume)) {
+      status.add_warnings(fmt::format(
+          "volume {} has addresses for only {}; raise the pool's --capacity by {}, and repeat the `volume resize`",
+          volume.name(), format_size(prefix->size_bytes()), format_size(volume.size_bytes() - prefix->size_bytes())));
+    }
     if (volume.has_retention()) *volume_status.mutable_retention() = volume.retention();
     status.set_snapshot_count(status.snapshot_count() + volume.snapshots_size());
   }
@@ -425,6 +430,8 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
   }
   const ShardScan::Totals& totals = scan.get_totals();
   status.set_shard_count(totals.shard_count);
+  for (const uint64_t byte_count : state.get_plan().capacity_bytes())
+    status.set_max_shard_bytes(std::max(status.max_shard_bytes(), byte_count));
   status.set_granted_bytes(totals.granted_bytes);
   status.set_snapshot_granted_bytes(totals.snapshot_granted_bytes);
   status.set_granted_iops(std::llround(totals.granted_iops));

@@ -13,12 +13,11 @@ const proto::GrantReport* find_member_report(const Observations& observations, c
   return observations.find_report(member.server(), GrantId{member.grant_id()});
 }
 
-uint64_t find_max_bytes(const Observations& observations, const proto::ShardRecord& shard,
-                        uint64_t (proto::GrantReport::*get_bytes)() const) {
+uint64_t find_max_bytes(const Observations& observations, const proto::ShardRecord& shard, auto get_bytes) {
   uint64_t byte_count = 0;
   for (const proto::GrantRecord* replica : list_replicas(shard)) {
     if (const auto* report = observations.find_report(*replica))
-      byte_count = std::max(byte_count, (report->*get_bytes)());
+      byte_count = std::max(byte_count, std::invoke(get_bytes, *report));
   }
   return byte_count;
 }
@@ -51,6 +50,10 @@ uint64_t Observations::estimate_used_bytes(const proto::ShardRecord& shard) cons
 
 uint64_t Observations::estimate_slot_bytes(const proto::ShardRecord& shard) const {
   return find_max_bytes(*this, shard, &proto::GrantReport::slot_bytes);
+}
+
+uint64_t Observations::estimate_slot_data_bytes(const proto::ShardRecord& shard) const {
+  return find_max_bytes(*this, shard, get_slot_data_bytes);
 }
 
 void Observations::update_used_bytes(const proto::ShardRecord& shard) {

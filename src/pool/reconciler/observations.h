@@ -99,6 +99,10 @@ struct MoveRequest {
   bool may_borrow_capacity = false;
 };
 
+inline uint64_t get_slot_data_bytes(const proto::GrantReport& report) {
+  return report.slot_bytes() - report.slot_index_bytes();
+}
+
 struct Observations {
   TimePoint now;
   TimePoint restart_time = TimePoint::min();  // See ServerContext.
@@ -146,8 +150,9 @@ struct Observations {
   [[nodiscard]] bool are_usable(const RecordList& records) const { return count_usable(records) == records.size(); }
   // Returns the size of the shard's data, as its replicas last reported it.
   [[nodiscard]] uint64_t estimate_used_bytes(const proto::ShardRecord& shard) const;
-  // The same for the part of it that is in the slots of snapshots.
+  // The same for the space of the slots of snapshots, and for their data, which is part of the used bytes.
   [[nodiscard]] uint64_t estimate_slot_bytes(const proto::ShardRecord& shard) const;
+  [[nodiscard]] uint64_t estimate_slot_data_bytes(const proto::ShardRecord& shard) const;
   // Stores estimate_used_bytes(). Call after a report has changed it.
   void update_used_bytes(const proto::ShardRecord& shard);
   // Returns what the new replicas of the move in progress have fetched.

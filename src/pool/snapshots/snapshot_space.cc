@@ -35,11 +35,28 @@ bool are_slots_counted(const Observations& observations, const proto::ShardRecor
   });
 }
 
+// See count_confirmed_slot_bytes(). `get_bytes` selects the amount of a report.
+uint64_t find_confirmed_bytes(const Observations& observations, const proto::ShardRecord& shard, auto get_bytes) {
+  const RecordList replicas = list_replicas(shard);
+  uint64_t slot_bytes = UINT64_MAX;
+  size_t current_count = 0;
+  bool is_any_synchronized = false;
+  for (const proto::GrantRecord* replica : replicas) {
+    const proto::GrantReport* report = observations.find_report(*replica);
+    if (report == nullptr || !report->is_current()) continue;
+    slot_bytes = std::min(slot_bytes, std::invoke(get_bytes, *report));
+    ++current_count;
+    is_any_synchronized |= report->synced_number() == shard.config().number();
+  }
+  // Every majority of the replicas has one that has stored a given write.
+  return is_any_synchronized || 2 * current_count > replicas.size() ? slot_bytes : 0;
+}
+
 // Whether the confirmed size alone needs a larger allowance than a replica has.
 bool is_shortage_confirmed(const ReplicatedState& state, const Observations& observations,
                            const proto::ShardRecord& shard) {
-  const uint64_t needed_bytes =
-      count_confirmed_slot_bytes(observations, shard) + compute_headroom_bytes(state, shard.shard_index()) / 2;
+  const uint64_t needed_bytes = find_confirmed_bytes(observations, shard, &proto::GrantReport::slot_bytes) +
+                                compute_headroom_bytes(state, shard.shard_index()) / 2;
   return std::ranges::any_of(list_final_replicas(shard), [&](const proto::GrantRecord* replica) {
     const proto::GrantReport* report = observations.find_report(*replica);
     return report != nullptr && report->grant().snapshot_bytes() < needed_bytes;
@@ -81,19 +98,7 @@ bool is_allowance_blocked(const Observations& observations, const proto::ShardRe
 }
 
 uint64_t count_confirmed_slot_bytes(const Observations& observations, const proto::ShardRecord& shard) {
-  const RecordList replicas = list_replicas(shard);
-  uint64_t slot_bytes = UINT64_MAX;
-  size_t current_count = 0;
-  bool is_any_synchronized = false;
-  for (const proto::GrantRecord* replica : replicas) {
-    const proto::GrantReport* report = observations.find_report(*replica);
-    if (report == nullptr || !report->is_current()) continue;
-    slot_bytes = std::min(slot_bytes, report->slot_bytes());
-    ++current_count;
-    is_any_synchronized |= report->synced_number() == shard.config().number();
-  }
-  // Every majority of the replicas has one that has stored a given write.
-  return is_any_synchronized || 2 * current_count > replicas.size() ? slot_bytes : 0;
+  return find_confirmed_bytes(observations, shard, get_slot_data_bytes);
 }
 
 uint64_t sum_slot_bytes(const ReplicatedState& state, const Observations& observations) {

@@ -90,6 +90,28 @@ class SnapshotSpace : public testing::Test {
   }
 };
 
+TEST_F(SnapshotSpace, CoversTheIndexOfEntriesOfZerosWithoutCountingThemAsUsed) {
+  constexpr uint64_t kBlockCount = kVolumeBytes / kBlockBytes;
+  constexpr uint64_t kRoundCount = 4;
+  client::Volume* volume = cluster.run_task(gateway.get_open_volume("db", "disk")).value();
+  const Buffer data = Buffer::copy_from(make_block(1));
+  const TenantConnection connection;
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    ASSERT_OK(cluster.run_task(volume->write_zeroes(0, kVolumeBytes, connection)));
+    ASSERT_OK(cluster.run_task(admin.create_snapshots({get_name(snapshot_count++)}, /*is_expendable=*/false)));
+    ASSERT_OK(cluster.run_task(run_until_failure(gateway.get_process(), kBlockCount, 8, [&](size_t index) {
+      return gateway.write("db", "disk", index * 1009 % kBlockCount * kBlockBytes, data);
+    })));
+  }
+  cluster.advance_time(10s);
+  const proto::PoolStatus status = cluster.get_pool_status(pool_id);
+  EXPECT_EQ(status.snapshot_used_bytes(), 0);
+  EXPECT_GE(status.used_bytes(), kVolumeBytes);
+  // The margin alone is 16 MiB.
+  EXPECT_GT(status.snapshot_granted_bytes(), kRoundCount * kBlockCount * kKiB);
+  EXPECT_EQ(get_max_excess_bytes(), 0);
+}
+
 TEST_F(SnapshotSpace, FollowsUseAndIsReturned) {
   ASSERT_OK(run_rounds(3));
   cluster.advance_time(10s);

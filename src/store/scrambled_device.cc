@@ -23,7 +23,16 @@ Task<Status> write_pending_chunk(JoinedDevice& device, Superblock& superblock, B
   }
   // Also after an interruption, because the superblock that was read may be a failed write in a cache.
   FEDPOOL_CO_RETURN_IF_ERROR(co_await write_superblock(device.get_data_device(), superblock));
-  FEDPOOL_CO_RETURN_IF_ERROR(co_await write_durably(device, address, std::move(scrambled)));
+  // A block of zeros may be a hole of a sparse file, for which the file system has no space.
+  RunList runs;
+  for (uint64_t index = 0; index < blocks.size() / kBlockBytes; ++index) {
+    if (!is_all_zeros(slice_blocks(blocks, index, 1))) append_run({address + index, 1}, runs);
+  }
+  for (const BlockRun run : runs) {
+    const Buffer data = slice_blocks(scrambled, run.address - address, run.block_count);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await device.write(to_byte_count(run.address), data, Device::Durability::kAfterSync));
+  }
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await device.sync());
   superblock.scrambling_progress.pending_chunk_number = 0;
   co_return absl::OkStatus();
 }

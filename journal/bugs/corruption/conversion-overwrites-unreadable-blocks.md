@@ -6,8 +6,9 @@ sector in free space prevented every start.
 **Cause.** The conversion read through the device of the recovery, which returns a filler for an unreadable block, and wrote that back.
 
 **Fix.** The superblock lists the chunks that are still plain. One that cannot be read stays so, and each later start tries again.
+No block of zeros is written, because that failed for a sparse file on a full file system.
 
 **Cost.** The host can still read tenant data in such a chunk. A start fails while a chunk that it has to write rejects writes, or while
 an interrupted one is unreadable.
 
-**Test.** `ScramblingTest.ChunkWithAnUnreadableBlockStaysPlainUntilALaterStart`.
+**Tests.** `ScramblingTest.ChunkWithAnUnreadableBlockStaysPlainUntilALaterStart`, `ConversionWritesNoBlockOfZeros`.

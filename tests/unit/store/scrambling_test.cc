@@ -138,6 +138,17 @@ TEST_F(ScramblingTest, FullStoreOfFormat5IsConvertedAtItsFirstStart) {
   EXPECT_EQ(get_superblock().format_version, 6);
 }
 
+TEST_F(ScramblingTest, ConversionWritesNoBlockOfZeros) {
+  ASSERT_NO_FATAL_FAILURE(convert_to_format_5());
+  const uint64_t block_count = log_device->get_image().list_nonzero_blocks().size();
+  ASSERT_LT(block_count % kScramblingChunkBlocks, kScramblingChunkBlocks - 32);
+  log_device->get_counters() = {};
+  tasks.spawn([&]() -> Task<> { EXPECT_OK(co_await open_store(process, device, {.log_device = get_log_device()})); });
+  ASSERT_TRUE(simulation.wait_until([&] { return tasks.is_empty(); }, 10s));
+  // The labels and the unconfirmed commits take the rest.
+  EXPECT_LE(log_device->get_counters().written_bytes, to_byte_count(block_count + 16));
+}
+
 TEST_F(ScramblingTest, ChunkWithAnUnreadableBlockStaysPlainUntilALaterStart) {
   ASSERT_NO_FATAL_FAILURE(convert_to_format_5());
   const BlockRun chunk = get_superblock().compute_geometry().list_scrambling_chunks().at(1);

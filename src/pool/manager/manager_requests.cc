@@ -103,6 +103,9 @@ Task<Confirmation> Manager::change_catalog(PoolLog::CommandFactory make_command,
   const Status status = co_await commit_change(std::move(make_command));
   // A caller that repeats an unconfirmed change takes these refusals for its confirmation.
   if (status.ok() || absl::IsAlreadyExists(status) || absl::IsNotFound(status)) {
+    // Waits for the changes that are queued now, so that one round of calls confirms them all.
+    if (queued_change_count_ > 0)
+      FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.log.commit_command([] { return proto::PoolCommand(); }));
     Confirmation confirmation = co_await confirm_catalog(context_, requirement);
     if (status.ok() || !confirmation.ok()) co_return confirmation;
   }

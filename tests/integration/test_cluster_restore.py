@@ -5,9 +5,10 @@ import time
 from contextlib import suppress
 
 import nbd
+import pytest
 
 from harness.blocks import count_versions, fill_range
-from harness.fleet import Fleet
+from harness.fleet import Fleet, copy_directory
 from harness.waiting import wait_until
 
 POOL_NAMES = ["deleted-pool", "deleted-volume", "overwritten"]
@@ -65,3 +66,24 @@ def test_server_and_gateway_from_after_the_backup_have_no_effect(fleet: Fleet) -
         assert "newer" not in fleet.wait_for_healthy_pool(name)["voters"]
         assert count_versions(fleet.connect_volume(f"{name}/disk")) == {1: 256}
     assert create_later_volume(fleet) != later_export_name
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore with the host records looks like a reboot")
+def test_export_name_does_not_repeat_after_a_restore_with_the_host_records(fleet: Fleet) -> None:
+    fleet.start_cluster(rack_count=3)
+    fleet.create_volume("overwritten", "1MiB", iops=100)
+    names = fleet.list_server_names()
+    fleet.stop_processes(*names)
+    backup = {name: fleet.copy_disk(name) for name in names}
+    for name in names:
+        copy_directory(fleet.nodes[name].host.host_record_directory, fleet.directory / f"{name}-record")
+    fleet.start_processes(*names)
+    fleet.wait_for_healthy_pool("overwritten")
+    export_name = create_later_volume(fleet)
+    fleet.cut_power(*names)
+    for name in names:
+        fleet.restore_disk(name, backup[name])
+        copy_directory(fleet.directory / f"{name}-record", fleet.nodes[name].host.host_record_directory)
+    fleet.start_processes(*names)
+    fleet.wait_for_healthy_pool("overwritten")
+    assert create_later_volume(fleet) != export_name

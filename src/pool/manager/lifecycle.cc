@@ -42,6 +42,8 @@ constexpr Duration kConfirmationRetryDelay = 500ms;
 constexpr Duration kGroupRetentionTime = 1s;
 constexpr size_t kTombstoneWindowSize = 64;
 
+constexpr const char* kSkipEventKind = "identifiers_skipped";
+
 // Whether this process has started without a host record that matches its disk, as after the restore of a cluster.
 bool may_be_restored(const ServerContext& server) {
   const proto::DiskEvidence& evidence = server.disk_evidence;
@@ -54,21 +56,32 @@ bool may_be_restored(const ServerContext& server) {
 // random, because one backup can be restored twice.
 proto::PoolCommand make_skip_command(const ReplicatedState& state, Random& random) {
   constexpr uint64_t kMinVolumeCount = 1 << 20;
-  constexpr uint64_t kMinRevisionCount = uint64_t{1} << 32;
+  // Far below what a rebuild skips, because this command may be among the commits that it loses.
+  constexpr uint64_t kMinRevisionCount = uint64_t{1} << 28;
   proto::PoolCommand command;
   command.set_skipped_revision_count(kMinRevisionCount + random.draw_below(kMinRevisionCount));
   const uint32_t next_volume_id = state.get_header().next_volume_id();
   const uint64_t volume_count = kMinVolumeCount + random.draw_below(kMinVolumeCount);
   (*command.mutable_header() = state.get_header())
-      .set_next_volume_id(next_volume_id + std::min<uint64_t>(volume_count, (UINT32_MAX - next_volume_id) / 64));
+      .set_next_volume_id(next_volume_id + std::min<uint64_t>(volume_count, (UINT32_MAX - next_volume_id) / 1024));
+  add_event(command, kSkipEventKind, "skipped volume and snapshot IDs, because the disks may be from a backup");
   return command;
+}
+
+// Whether any manager has done so since the start of this process.
+bool has_skipped_identifiers(const ManagerContext& context) {
+  const auto start_time = context.server.runtime.get_wall_time() - (context.get_time() - context.server.restart_time);
+  return std::ranges::any_of(context.state.get_snapshot().events(), [&](const proto::PoolEvent& event) {
+    return event.kind() == kSkipEventKind &&
+           std::cmp_greater(event.unix_time_ms(), start_time.time_since_epoch() / 1ms);
+  });
 }
 
 }  // namespace
 
 Task<> Lifecycle::start_managing() {
   while (context_.needs_recovery()) co_await context_.changed.wait();
-  if (is_in_phase(PoolHeader::ACTIVE) && may_be_restored(context_.server))
+  if (is_in_phase(PoolHeader::ACTIVE) && may_be_restored(context_.server) && !has_skipped_identifiers(context_))
     co_await commit_until_applied(
         [&] { return make_skip_command(context_.state, context_.server.runtime.get_random()); });
   if (is_in_phase(PoolHeader::CREATING)) {

@@ -21,7 +21,7 @@ namespace fedpool::pool {
 namespace {
 
 // Each exceeds what the lost commits can have used without any member storing it.
-constexpr uint64_t kSkippedRevisionCount = uint64_t{1} << 32;
+constexpr uint64_t kSkippedRevisionCount = uint64_t{1} << 40;
 constexpr uint64_t kSkippedTermCount = uint64_t{1} << 32;
 constexpr uint64_t kSkippedConfigCount = 1 << 20;  // An epoch has 32 bits for the config number.
 

@@ -242,6 +242,29 @@ TEST(RestoreOfAVolume, FailsInFewerRacksThanCopiesAndThePlanShowsItsLoss) {
   EXPECT_TRUE(cluster.plan_recovery().value().pools().at(0).volumes().at(0).has_retention());
 }
 
+TEST(RebuiltPool, HasHigherIdentifiersThanItsLostManagerSkippedTo) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  SimulatedServer& survivor = cluster.get_server("server-0");
+  const Servers lost{&cluster.get_server("server-1"), &cluster.get_server("server-2")};
+  cluster.advance_time(10s);
+  survivor.crash();
+  for (int round = 0; round < 3; ++round) {
+    for (SimulatedServer* server : lost) reboot_server(*server);
+    cluster.advance_time(30s);
+    ASSERT_OK(cluster.run_task(cluster.get_admin().confirm_servers({"server-1", "server-2"})));
+    cluster.advance_time(30s);
+  }
+  const proto::PoolLayout abandoned = cluster.get_pool_layout(pool_id);
+  ASSERT_GT(abandoned.next_volume_id(), 1 << 20);
+  for (SimulatedServer* server : lost) server->crash();
+  survivor.start();
+  stop_and_remove(cluster, lost);
+  ASSERT_OK(cluster.recover());
+  EXPECT_GT(cluster.get_pool_layout(pool_id).revision(), abandoned.revision());
+  EXPECT_GT(cluster.get_pool_layout(pool_id).next_volume_id(), abandoned.next_volume_id());
+}
+
 TEST(ReleaseOfAVolume, FailsInFewerRacksThanCopies) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
   cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
@@ -356,6 +379,7 @@ TEST(RestartedVotersOfANewPool, KeepTheirLogsBesideANewDirectory) {
   for (int index = 0; index < 6; ++index) voters.push_back(&cluster.add_server(fmt::format("rack-{}", index % 3)));
   cluster.advance_time(30s);
   std::vector<PoolId> pool_ids;
+  pool_ids.reserve(16);
   for (int index = 0; index < 16; ++index) {
     pool_ids.push_back(cluster.create_pool(
         {.name = fmt::format("db{}", index), .capacity_bytes = kMiB, .iops = 400, .p99 = 5s, .volume_bytes = 0}));

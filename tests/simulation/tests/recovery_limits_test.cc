@@ -1,0 +1,25 @@
+// The known issues of recoveries. Each test asserts the faulty behavior.
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+TEST(KnownIssue, LastCopyOfAShardIsNotCopiedWithoutAManager) {
+  LoadedCluster cluster({.rack_count = 12, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100});
+  ASSERT_OK(cluster.write_block(pool_id, 0, make_block(7)));
+  cluster.advance_time(20s);
+  const proto::ShardConfig config = cluster.get_pool_layout(pool_id).shards(0);
+  for (SimulatedServer* voter : list_voters(cluster, pool_id)) {
+    if (voter->get_name() != config.replicas(0).server().name()) voter->crash();
+  }
+  for (const int index : {1, 2}) cluster.get_server(config.replicas(index).server().name()).crash();
+  cluster.advance_time(10min);
+  for (const SimulatedServer& server : cluster.get_servers()) {
+    if (server.is_serving()) EXPECT_EQ(count_copied_bytes(server), 0);
+  }
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

@@ -223,12 +223,18 @@ TEST_F(SnapshotLoss, SparesASnapshotFromBeforeItsVolumeGrewIntoTheShard) {
 
 TEST_F(SnapshotLoss, KeepsARollbackFromSucceeding) {
   ASSERT_OK(create_clone());
-  SimulatedServer& server = get_first_holder(pool_id);
   const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+  // The task runs on the manager's server, and continues.
+  const auto get_holder = [&](uint32_t index) {
+    return &cluster.get_server(layout.shards(index).replicas(0).server().name());
+  };
+  const std::vector<uint32_t> indices = replication::list_volume_shards(layout.volumes(0));
+  SimulatedServer& server = *get_holder(*std::ranges::find_if(
+      indices, [&](uint32_t index) { return get_holder(index) != cluster.find_manager(pool_id); }));
   const client::VolumeMap map = *client::VolumeMap::create(layout.volumes(0));
   // The rollback then needs nothing from the lost shards.
   for (uint64_t block = 0; block < kVolumeBytes / kBlockBytes; block += 4) {
-    if (layout.shards(map.map_stripe({block, block + 1}).shard_index).replicas(0).server().name() != server.get_name())
+    if (get_holder(map.map_stripe({block, block + 1}).shard_index) != &server)
       ASSERT_OK(cluster.write_block(pool_id, block, make_block(2)));
   }
   proto::VolumeSettings settings;

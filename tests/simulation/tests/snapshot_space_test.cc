@@ -203,7 +203,10 @@ TEST_F(SnapshotSpace, IsFreedByTheTargetOfAnEarlierRollback) {
   proto::VolumeSettings settings;
   settings.set_max_iops(50);
   ASSERT_OK(cluster.run_task(admin.set_volume("db", "disk", settings)));
+  cluster.advance_time(10s);
+  const TimePoint start_time = gateway.get_process().get_time();
   ASSERT_OK(cluster.run_task(admin.roll_back_volume(get_name(0))));
+  ASSERT_GT(gateway.get_process().get_time() - start_time, 2s);
   admin::TargetChange change;
   change.set_snapshot_limit_bytes(kMiB);
   ASSERT_OK(cluster.run_task(admin.set_pool_target("db", change)));

@@ -1,5 +1,7 @@
 // Rollbacks, with the real data path. The seeds of the focus `snapshots` cover the races.
 
+#include <gtest/gtest-spi.h>
+
 #include "client/cluster_catalog.h"
 #include "pool/snapshots/snapshots.pb.h"
 #include "simulation/runtime/planted_bug.h"
@@ -243,6 +245,8 @@ TEST_F(Rollbacks, CanBeAbortedIfASnapshotBlockIsLost) {
   client::Volume& volume = open_volume();
   ASSERT_OK(roll_back("first", {.waits = false}));
   ASSERT_EQ(get_state(), VolumeRollback::COPYING);
+  // A known issue: only the copy finds the corrupt blocks, after the volume is closed.
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(cluster.run_task(volume.read(0, kBlockBytes))), "is being rolled back");
   const auto is_refused = has_error(StatusCode::kFailedPrecondition, "is being rolled back");
   EXPECT_THAT(cluster.run_task(gateway.open_volume("db", "disk")), is_refused);
   EXPECT_THAT(cluster.run_task(volume.read(0, kBlockBytes)), is_refused);
@@ -295,6 +299,8 @@ TEST(RollbackWithoutOneOfThreeRacks, RefusesAnAbortThatCouldNotEnd) {
   server.crash();
   EXPECT_THAT(cluster.run_task(admin.roll_back_volume(name, {.aborts = true, .waits = false})),
               has_error(StatusCode::kFailedPrecondition, "nothing was aborted"));
+  // A known issue: the volume stays closed, although a majority could serve reads.
+  EXPECT_NONFATAL_FAILURE(EXPECT_OK(cluster.read_block(pool_id, 0)), "is being rolled back");
   server.start();
   EXPECT_TRUE(cluster.wait_until([&] { return get_state() == VolumeRollback::FINISHED; }, 5min));
 }

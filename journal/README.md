@@ -37,6 +37,11 @@ Read these first:
 | | [slow-hosts](slow-hosts.md) | Why a late host causes no moves |
 | | [snapshot-space](snapshot-space.md) | Allowances, the limit and expiry |
 | | [store-links](store-links.md) | Keeping a replaced block by reference |
+| | [last-writer](last-writer.md) | Why no write takes effect twice |
+| | [migrating-guests](migrating-guests.md) | A guest's identity, claim and memory across migrations |
+| | [snapshots-after-faults](snapshots-after-faults.md) | What snapshots and clones do when blocks are lost |
+| | [scrambled-device-ends](scrambled-device-ends.md) | Hiding tenant data from the host's probes |
+| | [key-ownership](key-ownership.md) | Which cluster may destroy keys |
 | | [log-device](log-device.md) | An optional second device for commits |
 | | [exclusive-volumes](exclusive-volumes.md) | A single writer, enforced by the members |
 | | [rate-division](rate-division.md) | One budget and one limit over many gateways |
@@ -80,6 +85,8 @@ Read these first:
 | | [scale](scale.md) | What failed on the way to 18,000 servers |
 | | [disk-evidence](disk-evidence.md) | Six voters, evidence that a disk is current, and rebuilds that lose no volume |
 | | [explicit-recovery](explicit-recovery.md) | Why `server remove` changes no quorum |
+| | [abandoned-logs](abandoned-logs.md) | Why a recovery is final |
+| | [overload-relief](overload-relief.md) | How soon a write overload is relieved |
 | | [deletion-and-names](deletion-and-names.md) | Confirmation without exceptions; short export names |
 | | [control-cost](control-cost.md) | Control paths that grew with the pool, the fleet or its age |
 | | [mass-attachment](mass-attachment.md) | The feedback loops of many attachments on busy processors |
@@ -101,6 +108,7 @@ Read these first:
 | | [wide-workloads](wide-workloads.md) | Image copies, trims and block status |
 | Operation | [command-line](command-line.md) | Command line, configuration and HTTP |
 | | [versions](versions.md) | Refusing earlier releases; version ranges; stored data |
+| | [version-gate](version-gate.md) | When an upgrade rack by rack starts its new protocol |
 | | [addresses-and-peer-discovery](addresses-and-peer-discovery.md) | The advertised address, names and the peer cache |
 | | [cold-start](cold-start.md) | Clients that arrive before the first election |
 | | [pool-listing](pool-listing.md) | Listing thousands of pools |
@@ -123,5 +131,6 @@ Read these first:
 | | [independent-scenarios](independent-scenarios.md) | Scenarios written after the tuning |
 | Releases | [design-review](design-review.md) | Which special cases to delete, and what became of each proposal |
 | | [fix-costs](fix-costs.md) | What the fixes of 0.4.1 cost in speed |
+| | [fix-costs-0.6.0](fix-costs-0.6.0.md) | What the fixes of 0.6.0 cost in speed |
 | | [figures-before-0.5.0](figures-before-0.5.0.md) | Admission, large disks, wide pools and fault tests that were not measured again |
 | | [figures-0.3.0](figures-0.3.0) | The measurements of 0.3.0, with Ceph, Vitastor and 18,000 processes |

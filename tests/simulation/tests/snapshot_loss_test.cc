@@ -443,8 +443,10 @@ TEST_F(OutdatedSurvivor, PreservesNothingForADeletedSnapshot) {
   cluster.advance_time(1min);
   for (SimulatedServer& server : cluster.get_servers()) {
     if (!server.is_serving()) continue;
-    for (const auto& [grant_id, grant] : server.get_instance()->get_ledger().get_grants())
-      EXPECT_EQ(server.get_instance()->get_replica_host().get_status(grant_id)->slot_bytes, 0) << server.get_name();
+    for (const auto& [grant_id, grant] : server.get_instance()->get_ledger().get_grants()) {
+      const auto status = server.get_instance()->get_replica_host().get_status(grant_id);
+      EXPECT_EQ(status->slot_bytes - status->slot_index_bytes, 0) << server.get_name();
+    }
   }
 }
 

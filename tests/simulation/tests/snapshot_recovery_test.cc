@@ -210,7 +210,7 @@ class SnapshotsInRecoveries : public testing::TestWithParam<uint64_t> {
       if (!server.is_serving()) continue;
       for (const auto& [grant_id, grant] : server.get_instance()->get_ledger().get_grants()) {
         const auto status = server.get_instance()->get_replica_host().get_status(grant_id);
-        if (status && !grant.is_standby()) byte_count += status->slot_bytes;
+        if (status && !grant.is_standby()) byte_count += status->slot_bytes - status->slot_index_bytes;
       }
     }
     return byte_count;

@@ -148,22 +148,30 @@ void BlockDevice::admit_guest() {
       !std::ranges::all_of(queues_, is_bound)) {
     return fail(absl::FailedPreconditionError("the running guest has used another volume than this socket has"));
   }
+  mark_stale_guest();
   if (admission_) return;
-  const uint64_t rollback_id = record_->served_rollback_id;
   if (record_->has_stale_memory != 0) {
     admission_ = absl::DataLossError(
-        "the source's gateway stopped during the guest's migration, so its memory lacks data that it has read; "
-        "restart the guest");
+        "the guest's caches are from before a rollback, or its memory lacks data because a gateway stopped during its "
+        "migration; restart the guest");
   } else {
-    admission_ = rollback_id != 0 ? volume_->resume_client(rollback_id - 1) : absl::OkStatus();
-  }
-  if (admission_->ok()) {
+    admission_ = absl::OkStatus();
     start_writer();
     set_activity(ExclusiveState::RUNNING);
-    if (rollback_id == 0) admission_tasks_.spawn(learn_rollback_id());
+    if (record_->served_rollback_id == 0) admission_tasks_.spawn(learn_rollback_id());
   }
   std::ranges::copy(volume_id, record_->volume_id.begin());
   for (const auto& [index, queue] : queues_) handle_kick(index);
+}
+
+// The record does not migrate. A rollback may have become known since the admission.
+void BlockDevice::mark_stale_guest() {
+  const uint64_t rollback_id = record_->served_rollback_id;
+  if (rollback_id != 0 && !volume_->resume_client(rollback_id - 1).ok()) {
+    record_->has_stale_memory = 1;
+  }
+  if (record_->has_stale_memory == 0) return;
+  for (auto& [index, queue] : queues_) queue.ring.mark_stale();
 }
 
 void BlockDevice::start_writer() {
@@ -224,6 +232,7 @@ Status BlockDevice::start_queue(const RingAddresses& addresses, uint16_t size, b
   if (!std::exchange(has_started_queue_, true)) memory_.mark_all_dirty();
   if (record_ == nullptr) set_guest_record(*(own_record_ = std::make_unique<GuestRecord>()));
   if (record_->volume_id.front() == 0 && ring.has_unsynchronized_log()) record_->has_stale_memory = 1;
+  if (record_->has_stale_memory != 0) ring.mark_stale();
   if (!memory_.is_logging()) ring.end_logging();
   queues_.try_emplace(addresses.index, *this, addresses.index, std::move(ring));
   record_->started_queues.set(addresses.index);
@@ -250,6 +259,7 @@ Task<uint16_t> BlockDevice::stop_queue(uint32_t index) {
   queue.is_enabled = false;
   if (is_ready_ && queue.has_request()) admit_guest();  // No further queue starts.
   while (queue.request_count > 0 || queue.has_request()) co_await changed_.wait();
+  if (writer_) mark_stale_guest();
   queue.ring.end_logging();
   send_interrupt(queue);
   const uint16_t next_index = queue.ring.get_next_available_index();

@@ -105,6 +105,8 @@ class BlockDevice {
   [[nodiscard]] bool awaits_queue() const;
   // Requires the open volume and a started queue. Decides whether the guest may use the volume.
   void admit_guest();
+  // Requires that the guest has used this volume.
+  void mark_stale_guest();
   void start_writer();
   // Lets the other requests follow the recovered ones, and ends the writer's recovery.
   void advance_recovery();

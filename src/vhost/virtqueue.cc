@@ -137,7 +137,11 @@ bool Virtqueue::bind_volume(std::string_view volume_id) {
 }
 
 void Virtqueue::end_logging() {
-  if ((flags_ & kLoggedFlag) != 0) store_flags(flags_ & ~kLoggedFlag);
+  if ((flags_ & kLoggedFlag) != 0 && !is_stale_) store_flags(flags_ & ~kLoggedFlag);
+}
+
+void Virtqueue::mark_stale() {
+  if (!std::exchange(is_stale_, true)) store_flags(flags_ | kLoggedFlag);
 }
 
 void Virtqueue::store_flags(uint16_t flags) {

@@ -41,6 +41,8 @@ class Virtqueue {
   [[nodiscard]] bool bind_volume(std::string_view volume_id);
   // Call when the front end is about to read the dirty log for the last time, or no longer needs it.
   void end_logging();
+  // Makes has_unsynchronized_log() true for every later device, so that a refusal migrates with the guest.
+  void mark_stale();
 
   [[nodiscard]] bool has_recovered_chain() const { return !recovered_heads_.empty(); }
   // Returns the value of mark_started() for the next chain if that is a recovered one, or 0. Those chains come first.
@@ -92,6 +94,7 @@ class Virtqueue {
   std::optional<uint64_t> log_address_;
   bool has_been_used_ = false;
   bool has_unsynchronized_log_ = false;
+  bool is_stale_ = false;
 
   uint16_t flags_ = 0;
   uint16_t known_available_index_ = 0;  // The driver's `idx` when it was last read.

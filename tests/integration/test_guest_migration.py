@@ -180,6 +180,10 @@ def test_guest_that_has_lost_its_dirty_log_is_refused(fleet: Fleet, guest: Front
         migrated.start_device(get_path(fleet, "destination"))
         assert run_write(migrated, b"b") == STATUS_IO_ERROR
     wait_for_log_text(fleet.get_log_path("destination"), "its memory lacks data")
+    migrated.stop_device()
+    migrated = migrated.copy_guest()
+    migrated.start_device(get_path(fleet, "destination"))
+    assert run_write(migrated, b"b") == STATUS_IO_ERROR
     migrated.reset_device()
     migrated.start_device(get_path(fleet, "destination"))
     assert run_write(migrated, b"c") == 0
@@ -197,6 +201,39 @@ def test_idle_migrated_guest_is_refused_after_a_rollback(fleet: Fleet, guest: Fr
     wait_until(lambda: fleet.cli.run("volume", "rollback", f"{VOLUME}@first"), "the rollback")
     migrated.start_device(get_path(fleet, "destination"))
     assert run_write(migrated, b"b") == STATUS_IO_ERROR
+
+
+@pytest.mark.parametrize(
+    "has_reconnected",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the rollback's ID does not migrate"))],
+)
+def test_guest_from_before_a_rollback_is_refused_after_a_migration(
+    fleet: Fleet, guest: FrontEnd, has_reconnected: bool
+) -> None:
+    fleet.cli.run("snapshot", "create", f"{VOLUME}@first")
+    guest.socket.close()
+    wait_until(lambda: fleet.cli.run("volume", "rollback", f"{VOLUME}@first"), "the rollback")
+    if has_reconnected:
+        guest.start_device(get_path(fleet, "source"))
+        guest.get_capacity_bytes()
+        guest.stop_device()
+    migrated = guest.copy_guest()
+    migrated.start_device(get_path(fleet, "destination"))
+    assert run_write(migrated, b"b") == STATUS_IO_ERROR
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request that was never taken has no tag of its source")
+def test_destination_does_not_repeat_a_write_that_the_source_has_run(fleet: Fleet, guest: FrontEnd) -> None:
+    fleet.kill_processes("source")
+    status_address = start_write(guest, b"b")
+    migrated = guest.copy_guest()
+    start_gateway(fleet, "source")
+    guest.start_device(get_path(fleet, "source"))
+    guest.wait_for_status(status_address)
+    fleet.connect_volume(VOLUME).pwrite(b"c" * BLOCK_BYTES, 0)
+    migrated.start_device(get_path(fleet, "destination"))
+    migrated.wait_for_status(status_address)
+    assert read_first_byte(fleet) == b"c"
 
 
 def test_stopped_guest_passes_its_claim_only_to_its_migration(fleet: Fleet, holder: FrontEnd) -> None:

@@ -41,6 +41,9 @@ the only client. vhost-user could afford no error, so it took none of them for o
 - The seal allowance stays at 144 bytes per object. With 168, small disks held fewer volumes. The record fits, because a
   grant reserves the allowance twice, and a second seal needs no second key.
 
+- Each takeover that may follow another writer is a period of its own. Joined with an earlier one, it made a closed
+  connection's own write look like another client's, and the simulator found a dropped write.
+
 ## What remains
 
 - With a second writer in the shard, a block that a settlement has stored again still counts as written. So does a
@@ -49,4 +52,6 @@ the only client. vhost-user could afford no error, so it took none of them for o
   migrates, the source is not recognized in that shard, and the destination may fail a started write.
 - Another guest of a shared volume cannot tell that it is not the source. Its waiting writes fail after a restart of its
   gateway, in the shards that it has not written since the migration.
+- Without a started request, the ring has no tag. If the source runs a queued write before the destination starts, and
+  another guest overwrites it, the destination repeats it. No bits of the ring are left for a permanent tag.
 - The source's tag in the ring has 16 bits. The destination takes one other guest in 65,535 for the source.

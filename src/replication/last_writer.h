@@ -16,7 +16,8 @@ struct LastWriter {
 
   Version version;  // At least that of every earlier write, and below the later ones. Zero: there is no record.
   uint64_t writer_id = kShared;
-  // The writer had unfinished writes from before this record, which another writer may have replaced.
+  // The writer had unfinished writes from before this record, which another writer may have replaced. Always set if
+  // a gateway registers anything but one guest.
   bool has_earlier_writes = false;
   // The highest `version` with which the destination of a live migration has registered for the first time.
   Version migration_version;

@@ -64,9 +64,10 @@ else()
     acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery
     consensus.skip_search count_leaving_replica discard_unconfirmed_hedges pool.ignore_digests forget_former_member
     market.award_skips_admission no_restamp_on_read no_restart_merge no_seal pool.complete_before_sync
-    probe_only_read_quorum read_uncommitted_write restamp_after_fence restart_merge_from_one
+    restamp_after_fence restart_merge_from_one
     single_reply_read unconditional_renewal unowned_read pool.trust_every_restart server.witness_ignores_position
     resume_without_fence)
+  add_planted_bug_test(contention "" read_uncommitted_write)
   add_planted_bug_test(old_disks "not linearizable" server.ignore_host_record)
   add_planted_bug_test(slow_takeovers "" fence_ignores_running_writes)
   add_planted_bug_test(lost_racks "" pool.removal_lowers_copies pool.status_skips_inspection)

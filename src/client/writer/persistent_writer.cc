@@ -122,10 +122,11 @@ void PersistentWriter::begin_registration(uint32_t shard_index, const replicatio
     // The state of the predecessor is lost, so only the record that this one replaces can clear its requests. That may
     // be of an earlier attempt to register.
     const auto tag = static_cast<uint16_t>(migration);
-    const bool is_predecessor = previous.writer_id != replication::LastWriter::kShared &&
-                                compute_tag(previous.writer_id) == tag && !previous.has_earlier_writes;
+    // Without a tag, any guest or a gateway of 0.5.0 may be the predecessor.
+    const bool is_predecessor =
+        tag == 0 || (previous.writer_id != replication::LastWriter::kShared && compute_tag(previous.writer_id) == tag);
     const bool is_clear =
-        tag == 0 || !previous.exists() || is_predecessor || (previous.writer_id == id_ && !previous.has_earlier_writes);
+        !previous.exists() || (!previous.has_earlier_writes && (is_predecessor || previous.writer_id == id_));
     shard.recovered_floor = is_clear && shard.recovered_floor != kLowestFloor ? next.version : kLowestFloor;
     store_floor(shard_index);
   }

@@ -16,8 +16,8 @@ SuspectVersions join_versions(SuspectVersions first, SuspectVersions second) {
 
 }  // namespace
 
-void WritePeriods::add_writes(TimePoint time, SuspectVersions versions) {
-  if (!periods_.empty() && time < start_time_ + kPeriodDuration) {
+void WritePeriods::add_writes(TimePoint time, SuspectVersions versions, uint64_t fence_number) {
+  if (fence_number == 0 && !periods_.empty() && time < start_time_ + kPeriodDuration) {
     periods_.back() = {time, join_versions(periods_.back().versions, versions)};
     return;
   }
@@ -26,13 +26,13 @@ void WritePeriods::add_writes(TimePoint time, SuspectVersions versions) {
     periods_.erase(periods_.begin());
   }
   start_time_ = time;
-  periods_.push_back({time, versions});
+  periods_.push_back({time, versions, fence_number});
 }
 
 void WritePeriods::find_suspects(const RequestOrigin& origin, uint64_t fence_number,
                                  std::optional<SuspectVersions>& versions) const {
   for (const Period& period : periods_ | std::views::reverse) {
-    if (!origin.is_abandoned(fence_number, period.end_time)) return;
+    if (!origin.is_abandoned(std::max(fence_number, period.fence_number), period.end_time)) return;
     versions = join_versions(versions.value_or(period.versions), period.versions);
   }
 }

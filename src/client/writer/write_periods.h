@@ -20,10 +20,11 @@ struct SuspectVersions {
 // The recent periods in which the blocks of one volume and shard may have been written, in bounded memory.
 class WritePeriods {
  public:
-  // `versions` covers writes that have started by `time`, and after the previous call.
-  void add_writes(TimePoint time, SuspectVersions versions);
+  // `versions` covers writes that have started by `time`, and after the previous call. With a
+  // `fence_number`, they precede that fence, and are a period of their own.
+  void add_writes(TimePoint time, SuspectVersions versions, uint64_t fence_number = 0);
   // Widens `versions` by the periods in or before which the tenant may have abandoned `origin`, unless it is known to
-  // have been connected after the fence `fence_number`.
+  // have been connected after the period's fence, or else after the fence `fence_number`.
   void find_suspects(const RequestOrigin& origin, uint64_t fence_number,
                      std::optional<SuspectVersions>& versions) const;
 
@@ -31,6 +32,7 @@ class WritePeriods {
   struct Period {
     TimePoint end_time;
     SuspectVersions versions;
+    uint64_t fence_number = 0;
   };
 
   std::vector<Period> periods_;  // Oldest first.

@@ -27,8 +27,8 @@ void WriterRegistry::detect_foreign_writes(const Ownership& ownership) {
     return;
   sole_after_ = replication::get_epoch_start(observed_epoch_);
   if (!record.exists() || (previous_epoch == 0 && record.writer_id == get_gateway_writer_id())) return;
-  foreign_fence_number_ = gateway_.fence_count;
-  foreign_writes_.add_writes(gateway_.runtime.get_time(), {replication::get_epoch_end(previous_epoch), true});
+  foreign_writes_.add_writes(gateway_.runtime.get_time(), {replication::get_epoch_end(previous_epoch), true},
+                             gateway_.fence_count);
 }
 
 bool WriterRegistry::is_registered(const Ownership& ownership, uint64_t writer_id) const {
@@ -63,6 +63,8 @@ Task<Status> WriterRegistry::register_writer(Ownership& ownership, uint64_t writ
               .writer_id = is_alternating ? LastWriter::kShared : writer_id,
               .migration_version = previous.migration_version};
     if (persistent != nullptr) persistent->begin_registration(shard_index, previous, record);
+    // Such a record names no guest, so it may follow the unfinished writes of any.
+    record.has_earlier_writes |= persistent == nullptr || is_alternating;
     if (is_alternating) FEDPOOL_COVER("writer.record_shared");
     // Any member may store it from now on, so the previous writer of this session must register again.
     commit_state.merge_last_writer(record);
@@ -92,7 +94,7 @@ Version WriterRegistry::record_attempt(uint64_t writer_id, const RequestOrigin& 
 std::optional<SuspectVersions> WriterRegistry::find_later_writes(const RequestOrigin& origin,
                                                                  uint64_t conflict_number) const {
   std::optional<SuspectVersions> versions;
-  foreign_writes_.find_suspects(origin, foreign_fence_number_, versions);
+  foreign_writes_.find_suspects(origin, /*fence_number=*/0, versions);
   const TimePoint other_time = origin.get_id() == origin_id_ ? other_origin_time_ : origin_time_;
   if (conflict_number != 0 && origin.is_abandoned(conflict_number, other_time))
     local_writes_.find_suspects(origin, conflict_number, versions);

@@ -60,8 +60,7 @@ class WriterRegistry {
   uint64_t origin_id_ = 0;
   TimePoint origin_time_ = TimePoint::min();
   TimePoint other_origin_time_ = TimePoint::min();
-  WritePeriods foreign_writes_;        // Each ends with the observation of an epoch.
-  uint64_t foreign_fence_number_ = 0;  // Of the last of those epochs.
+  WritePeriods foreign_writes_;  // Each ends with the observation of an epoch.
   Mutex queue_{gateway_.runtime};
 };
 

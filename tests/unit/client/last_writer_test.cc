@@ -1,6 +1,9 @@
 // The record of a shard's last writer, and the writes that it allows or refuses to repeat.
 
+#include <gtest/gtest-spi.h>
+
 #include "client/writer/persistent_writer.h"
+#include "replication/config_transitions.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -266,6 +269,53 @@ TEST_F(LastWriterTest, DestinationOfAMigrationRepeatsOnlyWhatNoOtherWriterHasRep
   EXPECT_EQ(read_block(third.gateway, 0), 5);
 }
 
+// The source runs a queued write before the destination has started, and `overwrite` replaces it.
+struct PausedDestination : LastWriterTest {
+  Status run_write_again(const std::function<Status()>& overwrite) {
+    EXPECT_OK(write_once(start_device(state), Kind::kNew, 0, make_bytes(1)));
+    EXPECT_OK(write_once(start_device(state), Kind::kQueued, 0, make_bytes(2)));
+    EXPECT_OK(overwrite());
+    return write_once(migrate_guest(destination_state, 0), Kind::kQueued, 0, make_bytes(2));
+  }
+
+  State destination_state = make_state();
+};
+
+TEST_F(PausedDestination, OfTheOnlyWriterGetsNoError) { EXPECT_OK(run_write_again(absl::OkStatus)); }
+
+TEST_F(PausedDestination, DoesNotReplaceAnNbdClient) {
+  EXPECT_EQ(run_write_again([&] { return write_blocks(add_gateway(), 0, 3); }).code(), StatusCode::kUnknown);
+}
+
+using KnownIssueOfPausedDestination = PausedDestination;
+
+TEST_F(KnownIssueOfPausedDestination, TakesAnotherGuestForItsSource) {
+  State other_state = make_state();
+  const Status status =
+      run_write_again([&] { return write_once(start_device(other_state), Kind::kNew, 0, make_bytes(3)); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status");
+}
+
+using KnownIssueOfMigration = LastWriterTest;
+
+TEST_F(KnownIssueOfMigration, SourceThatNeverRegisteredReplaysItsWrite) {
+  start_device(state);
+  State destination_state = make_state();
+  Device& destination = migrate_guest(destination_state, 0);
+  ASSERT_OK(write_once(destination, Kind::kQueued, 0, make_bytes(2)));
+  ASSERT_OK(write_once(destination, Kind::kNew, 0, make_bytes(3)));
+  const Status status = write_once(start_device(state), Kind::kQueued, 0, make_bytes(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status");
+}
+
+TEST_F(KnownIssueOfMigration, AnotherGuestOfTheVolumeIsTakenForTheSource) {
+  ASSERT_OK(write_once(start_device(state), Kind::kNew, 0, make_bytes(1)));
+  State other_state = make_state();
+  ASSERT_OK(write_once(migrate_guest(other_state, 0), Kind::kNew, kBlockBytes, make_bytes(3)));
+  const Status status = write_once(start_device(state), Kind::kQueued, 0, make_bytes(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
+}
+
 struct AbandonedWrite : LastWriterTest {
   struct Origin : RequestOrigin {
     [[nodiscard]] bool is_disconnected() const override { return false; }
@@ -307,6 +357,17 @@ TEST_F(AbandonedWrite, DoesNotReplaceALaterWriteOfAnotherConnection) {
   EXPECT_EQ(write_late(gateway, 0), StatusCode::kAborted);
   EXPECT_EQ(write_late(gateway, 1), StatusCode::kOk);
   EXPECT_EQ(read_block(gateway, 0), 3);
+}
+
+TEST_F(AbandonedWrite, ReplacesItsOwnWriteOfASharedRecordAfterANewConfig) {
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  ASSERT_OK(write_blocks(add_gateway(), 0, 3));
+  ASSERT_OK(simulation.run_task(gateway.volume.write(0, make_bytes(4), origin)));
+  origin.close_time = gateway.process.get_time();
+  commit_config(replication::renew_config(config));
+  simulation.advance_time(10ms);
+  EXPECT_EQ(write_late(gateway, 0), StatusCode::kOk);
 }
 
 TEST_F(AbandonedWrite, DoesNotReplaceALaterZeroingOfUnwrittenBlocks) {

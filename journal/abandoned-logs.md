@@ -21,3 +21,6 @@ whose term is at least 2^19 above its own.
 recovery, and no command could read or free them. The plan marks such a shard, and tells the operator to start unlisted servers first.
 
 **Not covered.** Two recoveries of one group, on two sides that know nothing of each other, leave two rebuilt groups. The higher term wins when they meet.
+
+Returning servers of 0.5.0 do not know the rule, and a recovered cluster whose version gate has opened refuses their links. A model-run tester showed that
+they then serve the outdated pool to a gateway that joins through them, until they are upgraded. This is open; the plan only tells the operator to upgrade them first.

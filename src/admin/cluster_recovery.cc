@@ -347,7 +347,8 @@ std::vector<std::string> list_plan_warnings(const proto::RecoveryPlan& plan) {
   if (std::ranges::any_of(plan.pools(), may_have_moved)) {
     warnings.emplace_back(
         "Start every server that `fedpool server list` lacks, and plan again. If a marked shard has moved to one, that "
-        "copy is deleted when the server returns after the recovery.");
+        "copy is deleted when the server returns after the recovery. Upgrade such a server before it returns, or it "
+        "may serve outdated data.");
   }
   if (!plan.lost_servers().empty()) {
     warnings.emplace_back(

@@ -1,0 +1,58 @@
+"""A recovery in a fleet whose servers run different releases."""
+
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness.blocks import count_versions, fill_range
+from harness.fleet import Fleet
+from harness.pools import recover_cluster
+from harness.waiting import wait_until
+
+
+def test_unknown_servers_of_the_previous_release_serve_no_abandoned_data(
+    loopback_fleet: Fleet, get_release_binary: Callable[[str], Path]
+) -> None:
+    fleet, previous_binary = loopback_fleet, get_release_binary("0.5.0")
+    fleet.define_racks(3)
+    survivor, *lost_names = fleet.list_server_names()
+    for name in lost_names:
+        fleet.nodes[name].binary = previous_binary
+    fleet.start_cluster()
+    export_name = fleet.create_volume("db", "1MiB", iops=100)
+    fill_range(fleet.connect_volume(export_name), 1)
+    time.sleep(12)  # The servers store their peers with a delay.
+
+    fleet.stop_processes(survivor)
+    fleet.set_join_addresses(*lost_names)
+    later_names = [f"later{index}" for index in range(4)]
+    for name in later_names:
+        fleet.define_server(name, f"rack-of-{name}").binary = previous_binary
+    fleet.start_processes(*later_names)
+    fleet.wait_for_servers(*later_names)
+    fleet.cli.run("server", "drain", *lost_names, "--wait", timeout_s=120)
+    fleet.kill_processes("gateway", *lost_names, *later_names)
+
+    fleet.set_join_addresses(survivor)
+    fleet.start_processes(survivor)
+    wait_until(lambda: fleet.cli.run("server", "remove", *lost_names), "the removal")
+    recover_cluster(fleet.cli)
+    for index in (1, 2):
+        fleet.add_server(f"new{index}", f"r{index}")
+    fleet.wait_for_healthy_pool("db")
+    fleet.start_processes("gateway")
+    fill_range(fleet.connect_volume(export_name), 2)
+
+    fleet.start_processes(*later_names)
+    fleet.set_join_addresses(*later_names)
+    fleet.add_gateway("later-gateway")
+    try:
+        versions = count_versions(fleet.connect_volume(export_name, "later-gateway"))
+    except nbd.Error:
+        return
+    if 1 in versions:
+        pytest.xfail("a known issue in README.md")
+    assert versions == {2: 256}

@@ -71,3 +71,32 @@ def test_restored_host_with_a_trusted_record_keeps_its_write(fleet: Fleet) -> No
     fleet.set_join_addresses(restored, lagging)
     fleet.start_processes(restored, lagging, "gateway")
     check_acknowledged_write(fleet)
+
+
+def test_restored_host_keeps_an_unacknowledged_value_that_was_read(fleet: Fleet) -> None:
+    fleet.start_cluster(3, servers_per_rack=3, reboot_time="10min")
+    handle = fleet.connect_volume(fleet.create_volume("db", "1MiB", 100))
+    fill_range(handle, 1)
+    restored, lagging, holder = fleet.cli.get_pool("db")["members"]
+    # No standby or new replica may get the write.
+    lagging_names = [name for name in fleet.list_server_names() if name not in (restored, holder)]
+    time.sleep(RECORD_DELAY_S)
+    record_directory, record_copy = fleet.nodes[restored].host.host_record_directory, fleet.directory / "record-copy"
+    fleet.pause_processes(restored)
+    disk_copy = fleet.copy_disk(restored)
+    shutil.copytree(record_directory, record_copy)
+    fleet.resume_processes(restored)
+    assert read_blocks(handle, [0]) == {0: 1}
+    fleet.pause_processes(*lagging_names)
+    handle.aio_pwrite(make_block(2, 0), 0)
+    time.sleep(0.2)
+    fleet.kill_processes("gateway", *lagging_names)
+    fleet.set_join_addresses(restored, lagging)
+    fleet.start_processes("gateway")
+    assert read_blocks(wait_until(lambda: fleet.connect_volume("db/disk"), "an attachment"), [0]) == {0: 2}
+    fleet.cut_power(restored, holder, "gateway")
+
+    fleet.restore_disk(restored, disk_copy)
+    copy_directory(record_copy, record_directory)
+    fleet.start_processes(restored, *lagging_names, "gateway")
+    check_acknowledged_write(fleet)

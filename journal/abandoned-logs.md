@@ -11,7 +11,7 @@ heard of. Those are a majority of their own config, so they elect a leader witho
 | **Send the skipped log positions** | Chosen. |
 
 The candidate of a rebuild records the range from its last entry to its new term, before any message has that term. Each replica stores and sends every range,
-also in its tombstone. Position alone decides who is abandoned, so this also rejects a sender of 0.5.0, and it adds no field to the log. No abandoned
+also in its tombstone. Position alone decides who is abandoned, so an upgraded replica also rejects a sender of 0.5.0, and it adds no field to the log. No abandoned
 replica adopts a rebuilt term, and so everything that is already ordered by term stays right.
 
 An abandoned group need not meet a rebuilt voter: it can recruit other servers. Its leader therefore probes the voters of a cluster record or registration
@@ -24,3 +24,4 @@ recovery, and no command could read or free them. The plan marks such a shard, a
 
 Returning servers of 0.5.0 do not know the rule, and a recovered cluster whose version gate has opened refuses their links. A model-run tester showed that
 they then serve the outdated pool to a gateway that joins through them, until they are upgraded. This is open; the plan only tells the operator to upgrade them first.
+With a voter of 0.5.0 in the rebuilt group, they can even take it over, probably because that voter gives them its term. That is open too.

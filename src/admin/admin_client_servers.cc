@@ -52,7 +52,8 @@ Task<Result<ServerRecords>> list_group(membership::FleetClient& fleet, ServerSel
   co_return select_servers(*servers, selection);
 }
 
-// Returns an empty string unless the pool would lose its manager. `running_ids` omits the servers in maintenance.
+// Returns an empty string unless the pool would lose its manager. set_maintenance() also passes the servers of other
+// windows as `stopped_ids`, because gossip may still show a cancelled one.
 std::string describe_voter_loss(const proto::PoolStatus& pool, const std::set<uint64_t>& stopped_ids,
                                 const std::set<uint64_t>& running_ids) {
   const auto is_stopped = [&](const proto::ServerRef& voter) { return stopped_ids.contains(voter.server_id()); };
@@ -220,7 +221,7 @@ Task<Result<std::vector<std::string>>> AdminClient::list_outage_effects(const Se
   outage.mutable_server_ids()->Assign(server_ids.begin(), server_ids.end());
   std::set<uint64_t> running_ids;
   for (const proto::ServerRecord& record : servers) {
-    if (membership::is_alive(record) && record.maintenance_ms() == 0) running_ids.insert(record.server().server_id());
+    if (membership::is_alive(record)) running_ids.insert(record.server().server_id());
   }
   std::vector<std::string> effects;
   ClusterStatus remainder{

@@ -24,7 +24,8 @@ tests only bit 0. Linux and SeaBIOS were run; a driver that compares the whole f
 |---|---|
 | 1 | Without the event index: the parity of the index at which the requests in flight end |
 | 2 | A request has completed with dirty logging, and the device has not stopped in order since |
-| 3 to 15 | A checksum of the volume's ID, modulo 8,191. Consecutive IDs of one pool differ. |
+| 3 | The guest holds its exclusive volume |
+| 4 to 15 | A checksum of the volume's ID, modulo 4,093. Consecutive IDs of one pool differ. |
 
 The checksum leaves out the rollback's ID, so that saved memory can be restored together with a snapshot of that time.
 

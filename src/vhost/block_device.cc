@@ -41,6 +41,8 @@ uint64_t get_length_scale(const BlockRequest& request) {
   return request.operation == Operation::kWriteZeroes ? kZeroingBytesPerStateByte : 1;
 }
 
+bool is_holder(ClaimState state) { return state == ClaimState::kHolder || state == ClaimState::kMigrated; }
+
 bool is_deletion(const Status& status) { return absl::IsNotFound(status) || pool::is_retention_error(status); }
 
 Status make_memory_error() {
@@ -123,7 +125,7 @@ Task<Status> BlockDevice::wait_for_volume() {
 void BlockDevice::set_guest_record(GuestRecord& record) {
   if (record.guest_id == 0 && record_ != nullptr) {
     record.guest_id = record_->guest_id;
-    if (record_->claim_state == ClaimState::kMigrated) record.claim_state = ClaimState::kMigrated;
+    if (is_holder(record_->claim_state)) record.claim_state = ClaimState::kMigrated;
   }
   record_ = &record;
   claimant_.state = &record.claim_state;
@@ -152,13 +154,13 @@ void BlockDevice::admit_guest() {
   if (admission_) return;
   if (record_->has_stale_memory != 0) {
     admission_ = absl::DataLossError(
-        "the guest's caches are from before a rollback, or its memory lacks data because a gateway stopped during its "
-        "migration; restart the guest");
+        "the guest's caches are outdated, or its memory lacks data because a gateway stopped during its migration; "
+        "restart the guest");
   } else {
     admission_ = absl::OkStatus();
     start_writer();
     set_activity(ExclusiveState::RUNNING);
-    if (record_->served_rollback_id == 0) admission_tasks_.spawn(learn_rollback_id());
+    if (record_->has_migrated != 0) admission_tasks_.spawn(learn_rollback_id());
   }
   std::ranges::copy(volume_id, record_->volume_id.begin());
   for (const auto& [index, queue] : queues_) handle_kick(index);
@@ -175,6 +177,8 @@ void BlockDevice::mark_stale_guest() {
 }
 
 void BlockDevice::start_writer() {
+  // A guest from a gateway of 0.5.0 may be the holder.
+  if (record_->guest_id == 0 && record_->volume_id.front() != 0) record_->claim_state = ClaimState::kMigrated;
   claimant_.id = record_->guest_id;
   if (claimant_.id <= replication::kNbdClaimantId)
     claimant_.id = record_->guest_id = runtime_.get_random().draw_id<uint64_t>() | (replication::kNbdClaimantId + 1);
@@ -184,7 +188,9 @@ void BlockDevice::start_writer() {
     uint16_t writer_tag = 0;
     for (const auto& [index, queue] : queues_) writer_tag = std::max(writer_tag, queue.ring.get_next_writer_tag());
     writer_->mark_migrated(writer_tag);
-    record_->claim_state = ClaimState::kMigrated;
+    record_->has_migrated = 1;
+    if (std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.ring.is_holder(); }))
+      record_->claim_state = ClaimState::kMigrated;
   }
   is_recovering_ = true;
   advance_recovery();
@@ -208,7 +214,6 @@ void BlockDevice::advance_recovery() {
 // The gateway's record can be outdated until it has fenced a shard. A guest that has migrated may send no request.
 Task<> BlockDevice::learn_rollback_id() {
   for (; record_->served_rollback_id == 0; co_await sleep_for(runtime_, kReopenDelay)) {
-    if (record_->claim_state != ClaimState::kMigrated) continue;
     if ((co_await volume_->get_allocation(0, kBlockBytes)).ok()) co_return record_rollback_id();
   }
 }
@@ -259,7 +264,11 @@ Task<uint16_t> BlockDevice::stop_queue(uint32_t index) {
   queue.is_enabled = false;
   if (is_ready_ && queue.has_request()) admit_guest();  // No further queue starts.
   while (queue.request_count > 0 || queue.has_request()) co_await changed_.wait();
-  if (writer_) mark_stale_guest();
+  if (writer_) {
+    mark_stale_guest();
+    queue.ring.set_holder(is_holder(record_->claim_state));
+    if (record_->claim_state == ClaimState::kRefused) queue.ring.mark_stale();
+  }
   queue.ring.end_logging();
   send_interrupt(queue);
   const uint16_t next_index = queue.ring.get_next_available_index();
@@ -425,6 +434,7 @@ void BlockDevice::finish_request(Queue& queue, BlockRequest& request) {
     }
   }
   if (request.status == VIRTIO_BLK_S_OK) record_rollback_id();
+  if (writer_) queue.ring.set_holder(is_holder(record_->claim_state));
   if (!memory_.write_bytes(request.status_address, get_object_bytes(request.status))) {
     return break_queue(queue, absl::InvalidArgumentError("the status byte of a request is outside the memory table"));
   }

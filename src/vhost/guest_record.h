@@ -20,6 +20,7 @@ struct GuestRecord {
   uint64_t guest_id;  // Random, and above kNbdClaimantId.
   client::ClaimState claim_state;
   uint64_t has_stale_memory;  // After a rollback, or a migration that has missed writes to the guest's memory.
+  uint64_t has_migrated;
   std::bitset<kMaxQueueCount> started_queues;
   std::array<uint64_t, client::PersistentWriter::kStateWordCount> writer_state;
 };

@@ -23,9 +23,10 @@ constexpr uint16_t kUnknownWriterTag = 1;
 // In the used ring's flags. Without the event index, the first is the lowest bit of the index at which the entries end.
 constexpr uint16_t kEndParityFlag = 1 << 1;
 constexpr uint16_t kLoggedFlag = 1 << 2;
+constexpr uint16_t kHolderFlag = 1 << 3;
 // The remaining bits are 0, or a checksum of the volume's ID.
-constexpr int kChecksumShift = 3;
-constexpr uint32_t kChecksumModulus = 8191;
+constexpr int kChecksumShift = 4;
+constexpr uint32_t kChecksumModulus = 4093;
 
 // Linux ignores the queue size in an indirect table.
 constexpr size_t kMaxChainLength = kMaxQueueSize;
@@ -134,6 +135,12 @@ bool Virtqueue::bind_volume(std::string_view volume_id) {
   for (const uint8_t character : volume_id) checksum = (checksum * 10 + character) % kChecksumModulus;
   if (flags_ >> kChecksumShift == 0) store_flags(flags_ | (checksum + 1) << kChecksumShift);
   return uint32_t{flags_} >> kChecksumShift == checksum + 1;
+}
+
+bool Virtqueue::is_holder() const { return (flags_ & kHolderFlag) != 0; }
+
+void Virtqueue::set_holder(bool is_holder) {
+  if (is_holder != this->is_holder()) store_flags(flags_ ^ kHolderFlag);
 }
 
 void Virtqueue::end_logging() {

@@ -37,7 +37,10 @@ class Virtqueue {
   [[nodiscard]] bool has_been_used() const { return has_been_used_; }
   // Whether a device has completed requests during a migration, and has not stopped in order since.
   [[nodiscard]] bool has_unsynchronized_log() const { return has_unsynchronized_log_; }
-  // Records the rings' volume. Returns false if they have another one, except for 1 of 8,191 other volumes.
+  // Whether the guest holds its exclusive volume, as of the latest set_holder() on any host.
+  [[nodiscard]] bool is_holder() const;
+  void set_holder(bool is_holder);
+  // Records the rings' volume. Returns false if they have another one, except for 1 of 4,093 other volumes.
   [[nodiscard]] bool bind_volume(std::string_view volume_id);
   // Call when the front end is about to read the dirty log for the last time, or no longer needs it.
   void end_logging();

@@ -254,6 +254,27 @@ def test_stopped_guest_passes_its_claim_only_to_its_migration(fleet: Fleet, hold
     assert run_write(holder, b"d") == STATUS_IO_ERROR
 
 
+def test_paused_holder_keeps_its_claim_from_another_guest_that_has_migrated(
+    fleet: Fleet, stack: ExitStack, holder: FrontEnd
+) -> None:
+    other = FrontEnd(stack)
+    other.start_device(get_path(fleet, "destination"))
+    other.read_bytes(0, BLOCK_BYTES)
+    other.stop_device()
+    other = other.copy_guest()
+    other.start_device(get_path(fleet, "destination"))
+    holder.stop_device()
+    assert run_write(other, b"b") == STATUS_IO_ERROR
+    holder.start_device()
+    assert run_write(holder, b"c") == 0
+    holder.socket.close()
+    wait_until(lambda: get_holder(fleet) is None, "the end of the claim")
+    other.stop_device()
+    other = other.copy_guest()
+    other.start_device(get_path(fleet, "destination"))
+    assert run_write(other, b"d") == STATUS_IO_ERROR
+
+
 def test_running_guest_keeps_its_claim_from_a_copy(fleet: Fleet, holder: FrontEnd) -> None:
     holder.stop_device()
     copy = holder.copy_guest()

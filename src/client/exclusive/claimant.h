@@ -11,7 +11,7 @@ namespace fedpool::client {
 // The values are stored in the memory of a front end, which outlives a gateway.
 enum class ClaimState : uint64_t {
   kNew = 0,
-  kMigrated = 1,  // May take the volume from a stopped device.
+  kMigrated = 1,  // Was the holder before its migration or reset, so it may take the volume from a stopped device.
   kHolder = 2,    // Has written as the holder.
   kRefused = 3,   // Has outdated caches, and may not write an exclusive volume again.
 };

@@ -191,7 +191,8 @@ Status Connection::send_config(const Message& request) {
       request, to_bytes(request.payload.substr(0, sizeof(*header)) + space.substr(header->offset, header->size_bytes)));
 }
 
-// The helper keeps its copy until the reply, so that the socket survives the end of this gateway at any time.
+// The former helper keeps its copy until the reply. This gateway's gets one only afterwards, because two helpers would
+// both pass the socket to the next gateway.
 Status Connection::adopt_socket(Message& message) {
   if (message.descriptors.empty() || protocol_features_) return make_message_error(message);
   socket_watch_.reset();
@@ -200,8 +201,9 @@ Status Connection::adopt_socket(Message& message) {
   struct stat attributes{};
   if (fstat(socket_.get(), &attributes) != 0 || !S_ISSOCK(attributes.st_mode)) return make_message_error(message);
   watch_socket();
+  FEDPOOL_RETURN_IF_ERROR(vhost::send_reply(helper_socket.get(), message, {}));
   set_socket_held(true);
-  return vhost::send_reply(helper_socket.get(), message, {});
+  return absl::OkStatus();
 }
 
 void Connection::watch_socket() {

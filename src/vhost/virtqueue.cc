@@ -2,9 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
 #include <cstring>
 #include <utility>
 
+#include "base/checksum.h"
 #include "base/test_hooks.h"
 
 namespace fedpool::vhost {
@@ -130,9 +132,11 @@ void Virtqueue::recover_chains() {
 }
 
 bool Virtqueue::bind_volume(std::string_view volume_id) {
-  // The IDs of a pool end in consecutive decimal numbers, so their checksums differ.
-  uint32_t checksum = 0;
-  for (const uint8_t character : volume_id) checksum = (checksum * 10 + character) % kChecksumModulus;
+  // The IDs of a pool end in consecutive numbers, so any kChecksumModulus consecutive ones have different checksums.
+  const size_t number_offset = volume_id.rfind('-') + 1;
+  uint64_t number = 0;
+  std::from_chars(volume_id.data() + number_offset, volume_id.data() + volume_id.size(), number);
+  const uint32_t checksum = (compute_crc32c(to_bytes(volume_id.substr(0, number_offset))) + number) % kChecksumModulus;
   if (flags_ >> kChecksumShift == 0) store_flags(flags_ | (checksum + 1) << kChecksumShift);
   return uint32_t{flags_} >> kChecksumShift == checksum + 1;
 }

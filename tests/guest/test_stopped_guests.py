@@ -12,6 +12,7 @@ from guest.test_guest import VOLUME_MIB, import_file_system
 from guest.test_vhost_user import check_history, make_qemu_options, wait_for_progress
 from harness.local_cluster import LocalCluster, run_local_cluster
 from harness.waiting import wait_until
+from integration.vhost_front_end import wait_for_kept_socket
 
 pytestmark = pytest.mark.guest
 
@@ -34,6 +35,7 @@ def test_paused_guest_survives_gateway_restarts(cluster: LocalCluster, tmp_path:
         for signal_number in (signal.SIGTERM, signal.SIGKILL):
             for restart_count in (0, 2):
                 guest.run_monitor_command("stop")
+                wait_for_kept_socket(cluster.get_process_id("gateway"))
                 for _ in range(restart_count):
                     cluster.kill_processes("gateway", signal_number=signal_number)
                     cluster.start_processes()

@@ -15,7 +15,7 @@ import pytest
 from harness.fleet import Fleet
 from harness.logs import wait_for_log_text
 from harness.waiting import wait_for_listener, wait_until
-from vhost_front_end import DATA_ADDRESS, MEMORY_BYTES, USED_OFFSET, FrontEnd, Message, Request
+from vhost_front_end import DATA_ADDRESS, MEMORY_BYTES, USED_OFFSET, FrontEnd, Message, Request, wait_for_kept_socket
 
 BLOCK_BYTES = 4096
 STATUS_IO_ERROR = 1
@@ -71,6 +71,12 @@ def read_first_byte(fleet: Fleet) -> bytes:
 def start_gateway(fleet: Fleet, name: str) -> None:
     fleet.start_processes(name)
     wait_for_listener(get_path(fleet, name))
+
+
+def wait_for_helper(fleet: Fleet) -> None:
+    process = fleet.nodes["source"].process
+    assert process
+    wait_for_kept_socket(process.pid)
 
 
 def start_write(guest: FrontEnd, byte: bytes) -> int:
@@ -222,7 +228,6 @@ def test_guest_from_before_a_rollback_is_refused_after_a_migration(
     assert run_write(migrated, b"b") == STATUS_IO_ERROR
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request that was never taken has no tag of its source")
 def test_destination_does_not_repeat_a_write_that_the_source_has_run(fleet: Fleet, guest: FrontEnd) -> None:
     fleet.kill_processes("source")
     status_address = start_write(guest, b"b")
@@ -365,10 +370,11 @@ def test_claim_of_a_closed_connection_is_void(fleet: Fleet, stack: ExitStack) ->
 
 def test_stopped_device_keeps_its_socket_through_restarts(fleet: Fleet, holder: FrontEnd) -> None:
     holder.stop_device()
+    wait_for_helper(fleet)
     for _ in range(2):
         fleet.kill_processes("source")
         start_gateway(fleet, "source")
-        time.sleep(1)
+        wait_for_helper(fleet)
     holder.start_device()
     assert run_write(holder, b"b") == 0
     fleet.kill_processes("source")
@@ -378,8 +384,7 @@ def test_stopped_device_keeps_its_socket_through_restarts(fleet: Fleet, holder: 
 def test_socket_closes_when_its_device_starts_without_a_gateway(fleet: Fleet, guest: FrontEnd) -> None:
     guest.stop_device()
     guest.reset_device()
-    guest.get_capacity_bytes()
-    time.sleep(0.1)
+    wait_for_helper(fleet)
     fleet.kill_processes("source")
     with pytest.raises(ConnectionError):
         guest.start_device()

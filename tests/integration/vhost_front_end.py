@@ -53,6 +53,21 @@ class Request(IntEnum):
     WRITE_ZEROES = 13
 
 
+def wait_for_kept_socket(gateway_process_id: int) -> None:
+    """The gateway passes the socket of a stopped device to its helper just after the reply that ends the stop."""
+
+    def has_kept_socket() -> bool:
+        children = " ".join(path.read_text() for path in Path(f"/proc/{gateway_process_id}/task").glob("*/children"))
+        # Until its exec, a child has the gateway's descriptors. The first three are the standard streams.
+        return any(
+            "--keep-vhost-user-sockets" in Path(f"/proc/{child}/cmdline").read_text()
+            and len(os.listdir(f"/proc/{child}/fd")) > 3
+            for child in children.split()
+        )
+
+    wait_until(has_kept_socket, "the helper's copy of the socket")
+
+
 class FrontEnd:
     """Guest and front end addresses are offsets in `memory`. A request uses four descriptors from its head on."""
 

@@ -13,5 +13,9 @@ block, and Debian 12 empties the store at a stop.
 **Cost.** One idle process per gateway with guests, and `KillMode=process` in its unit, which was not tried with a
 running systemd. The fault remains if the helper dies with the gateway, and for a gateway of 0.5.0.
 
+**Remaining window.** The helper gets the socket just after the reply that ends the stop, and a kill in between closes it.
+The other order could leave QEMU waiting for that reply forever. A test that killed the gateway at once hit this window.
+The same order applies to an adoption: with the other one, a kill left the socket with two helpers.
+
 **Test.** `test_stopped_guests.py`; `test_guest_migration.py`: `test_stopped_device_keeps_its_socket_through_restarts`,
 `test_socket_closes_when_its_device_starts_without_a_gateway`.

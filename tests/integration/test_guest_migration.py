@@ -12,7 +12,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from harness.fleet import Fleet
+from harness.fleet import Fleet, run_fleet
 from harness.logs import wait_for_log_text
 from harness.waiting import wait_for_listener, wait_until
 from vhost_front_end import DATA_ADDRESS, MEMORY_BYTES, USED_OFFSET, FrontEnd, Message, Request, wait_for_kept_socket
@@ -147,6 +147,26 @@ def test_guest_of_the_previous_release_survives_the_upgrade(
     migrated = guest.copy_guest()
     migrated.start_device(get_path(fleet, "destination"))
     assert run_write(migrated, b"c") == 0
+
+
+def test_guest_migrates_with_its_claim_among_servers_of_the_previous_release(
+    binary: Path, stack: ExitStack, get_release_binary: Callable[[str], Path]
+) -> None:
+    fleet = stack.enter_context(run_fleet(get_release_binary("0.5.0")))
+    fleet.start_cluster(rack_count=3)
+    fleet.create_volume("db", "1MiB")
+    fleet.cli.run("volume", "set", VOLUME, "--exclusive")
+    for name in ("source", "destination"):
+        fleet.define_gateway(name, name=name, vhost_user=f"{VOLUME}={get_path(fleet, name)}").binary = binary
+        start_gateway(fleet, name)
+    guest = FrontEnd(stack)
+    guest.start_device(get_path(fleet, "source"))
+    assert run_write(guest, b"a") == 0
+    guest.start_logging()
+    guest.stop_device()
+    migrated = guest.copy_guest()
+    migrated.start_device(get_path(fleet, "destination"))
+    assert run_write(migrated, b"b") == 0
 
 
 def test_migrated_guest_waits_for_its_own_volume(fleet: Fleet, guest: FrontEnd) -> None:

@@ -200,10 +200,16 @@ Task<> WriterClaim::report_holder() {
       const bool has_finished = record_.identity().claimant_id() == kNbdClaimantId
                                     ? finished_ids_.contains(kNbdClaimantId)
                                     : !finished_ids_.empty();
-      if (const Claimant* const holder = find_connected_holder()) {
-        if (holder->id > kNbdClaimantId) status = co_await call_manager(Request::SET_ACTIVITY, holder, kReportTimeout);
-      } else if (has_finished) {
-        if (may_holder_reconnect()) continue;
+      const Claimant* const holder = find_connected_holder();
+      bool must_yield = holder == nullptr && has_finished;
+      if (must_yield && may_holder_reconnect()) continue;
+      if (holder != nullptr && holder->id > kNbdClaimantId) {
+        const bool is_migrating = holder->activity == ExclusiveState::MIGRATING;
+        status = co_await call_manager(Request::SET_ACTIVITY, holder, kReportTimeout);
+        // Before the version gate opens, a claim names no guest, and no destination can take it.
+        must_yield = status.ok() && is_migrating && record_.identity().claimant_id() == 0;
+      }
+      if (must_yield) {
         FEDPOOL_COVER("exclusive.yielded");
         may_have_yielded_ = true;
         status = co_await call_manager(Request::YIELD, nullptr, kReportTimeout);

@@ -4,6 +4,7 @@
 
 #include "client/writer/persistent_writer.h"
 #include "replication/config_transitions.h"
+#include "replication/epoch.h"
 #include "unit/client/shard_fixture.h"
 
 namespace fedpool::client {
@@ -294,6 +295,31 @@ TEST_F(KnownIssueOfPausedDestination, TakesAnotherGuestForItsSource) {
   const Status status =
       run_write_again([&] { return write_once(start_device(other_state), Kind::kNew, 0, make_bytes(3)); });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status");
+}
+
+using KnownIssueOfUnregisteredReader = LastWriterTest;
+
+TEST_F(KnownIssueOfUnregisteredReader, FailsAResentWriteOfTheOnlyWriter) {
+  Device& device = start_device(state);
+  ASSERT_OK(write_once(device, Kind::kNew, 0, make_bytes(1)));
+  cut_links(device.gateway, {0, 1, 2, 3});
+  ASSERT_FALSE(write_once(device, Kind::kNew, 0, make_bytes(2), /*is_completed=*/false).ok());
+  // The fence of 0.5.0 lacks registers_writers, also before a read.
+  for (const size_t index : {0, 1, 2}) {
+    proto::FenceRequest fence;
+    *fence.mutable_config() = config;
+    fence.set_grant_id(to_number(servers[index].grant_id));
+    fence.set_volume_id(to_number(volume_id));
+    fence.set_epoch(replication::get_base_epoch(config.number()) + 1000);
+    fence.set_owner_id(1);
+    fence.set_is_forced(true);
+    const Address& address = config.replicas(static_cast<int>(index)).server().address();
+    ASSERT_TRUE(simulation.run_task(add_gateway().endpoint->call(address, fence, 1s))->is_granted());
+  }
+  State destination_state = make_state();
+  const Status status =
+      write_once(migrate_guest(destination_state, device.writer.get_tag()), Kind::kStarted, 0, make_bytes(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
 }
 
 using KnownIssueOfMigration = LastWriterTest;

@@ -62,6 +62,8 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
   std::span<const SecretKey> get_keys() const override { return options_.secret.get_keys(); }
 
   LinkReview review_links() override {
+    if (KnownServers* const servers = get_known_servers())
+      raise_cluster_protocol_version(servers->merge_protocol_version(get_cluster_protocol_version()));
     LinkReview review;
     size_t reconnection_count = 0;
     for (const auto& [link_id, link] : links_) {

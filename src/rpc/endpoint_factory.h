@@ -42,7 +42,8 @@ struct EndpointOptions {
   PeerIdentity identity;
   // nullptr admits everything. Must outlive the endpoint.
   const AccessPolicy* access_policy = nullptr;
-  // Unless nullptr, review_links() adds the peers of the open outgoing links. Must outlive the endpoint.
+  // Unless nullptr, review_links() adds the peers of the open outgoing links, and shares the cluster's protocol version
+  // with the other endpoints of the process. Must outlive the endpoint.
   KnownServers* known_servers = nullptr;
   LinkOptions link;
   SoftwareVersion version = get_program_version();

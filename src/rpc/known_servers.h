@@ -8,8 +8,8 @@
 
 namespace fedpool::rpc {
 
-// The servers that any thread of a long-running client has seen last. They replace join addresses that have left the
-// cluster. Thread-safe.
+// The servers that any thread of a long-running client has seen last, and their protocol version. They replace join
+// addresses that have left the cluster. Thread-safe.
 class KnownServers {
  public:
   static constexpr size_t kMaxAddressCount = 64;
@@ -29,9 +29,17 @@ class KnownServers {
     }
   }
 
+  // Records a ClusterRecord.protocol_version, and returns the highest one that any thread has recorded.
+  uint32_t merge_protocol_version(uint32_t version) {
+    const std::scoped_lock lock(mutex_);
+    protocol_version_ = std::max(protocol_version_, version);
+    return protocol_version_;
+  }
+
  private:
   mutable std::mutex mutex_;
   std::vector<Address> addresses_;
+  uint32_t protocol_version_ = 0;
 };
 
 }  // namespace fedpool::rpc

@@ -44,6 +44,12 @@ constexpr Duration kDamageCheckInterval = 1s;
 constexpr Duration kVerificationTimeout = 5s;
 constexpr Duration kSpacePollInterval = 100ms;
 
+// A clone within the pool may have taken the volume_id that another pool has recorded for a failed creation.
+bool needs_foreign_source(const ReplicatedState& state, VolumeId volume_id) {
+  const proto::VolumeLayout* volume = state.find_volume(volume_id);
+  return volume != nullptr && volume->source().pool_id() != 0 && needs_source(state, *volume);
+}
+
 }  // namespace
 
 SnapshotManager::SnapshotManager(ManagerContext& context, TaskRunner& local_runner, ChangeCommitter commit_change)
@@ -301,8 +307,7 @@ ResponseTask<proto::ListIndependentClonesRequest> SnapshotManager::handle_reques
   FEDPOOL_CO_RETURN_IF_ERROR(co_await source_holds_.retire_volume_ids(std::ranges::max(request.volume_ids())));
   for (const uint32_t volume_id : request.damaged_volume_ids()) damaged_clone_ids_.insert(VolumeId{volume_id});
   for (const uint32_t volume_id : request.volume_ids()) {
-    const proto::VolumeLayout* volume = context_.state.find_volume(VolumeId{volume_id});
-    if (volume == nullptr || !needs_source(context_.state, *volume)) response.add_volume_ids(volume_id);
+    if (!needs_foreign_source(context_.state, VolumeId{volume_id})) response.add_volume_ids(volume_id);
   }
   // The source may be deleted afterwards, so no recovery may bring the dependency back.
   if (!response.volume_ids().empty())
@@ -313,8 +318,7 @@ ResponseTask<proto::ListIndependentClonesRequest> SnapshotManager::handle_reques
 void SnapshotManager::add_warnings(proto::PoolStatus& status) const {
   std::vector<std::string> names;
   for (const VolumeId volume_id : damaged_clone_ids_) {
-    const proto::VolumeLayout* volume = context_.state.find_volume(volume_id);
-    if (volume != nullptr && needs_source(context_.state, *volume)) names.push_back(volume->name());
+    if (needs_foreign_source(context_.state, volume_id)) names.push_back(context_.state.find_volume(volume_id)->name());
   }
   if (names.empty()) return;
   status.add_warnings(

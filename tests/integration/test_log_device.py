@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from harness.blocks import SECTOR_BYTES, find_stored_block
 from harness.fleet import Fleet, run_fleet
 from harness.waiting import wait_until
 
 BLOCK_BYTES = 4096
-SECTOR_BYTES = 512
 VOLUME_BYTES = 8 << 20
 
 
@@ -40,14 +40,8 @@ def expect_refusal(fleet: Fleet, name: str, message: str) -> None:
 
 
 def has_scrambled_block(path: Path, data: bytes) -> bool:
-    """All sectors are scrambled with one pad, so their differences are those of `data`."""
-
-    def compute_differences(block: bytes) -> int:
-        return int.from_bytes(block[SECTOR_BYTES:]) ^ int.from_bytes(block[:-SECTOR_BYTES])
-
     contents = path.read_bytes()
-    blocks = [contents[offset : offset + BLOCK_BYTES] for offset in range(0, len(contents), BLOCK_BYTES)]
-    return data not in blocks and compute_differences(data) in map(compute_differences, blocks)
+    return data not in contents and find_stored_block(contents, data) is not None
 
 
 def test_added_log_devices_lower_the_cost_and_keep_writes_across_kills(fleet: Fleet) -> None:

@@ -11,6 +11,7 @@ import nbd
 import pytest
 
 from background_load import run_background_load
+from harness.blocks import find_stored_block
 from harness.local_cluster import LocalCluster
 from harness.logs import wait_for_log_text
 from harness.pools import recover_cluster
@@ -32,9 +33,10 @@ def sum_granted_bytes(cluster: LocalCluster) -> int:
 def corrupt_blocks(cluster: LocalCluster, data: bytes, block_indices: set[int], name: str = "server-0") -> None:
     """Change one byte in each of these blocks of `data`, on the disk of the server `name`."""
     with cluster.get_device_path(name).open("r+b") as file, mmap.mmap(file.fileno(), 0) as device:
+        contents = bytes(device)
         for block_index in block_indices:
-            offset = device.find(data[4096 * block_index :][:4096])
-            assert offset >= 0, f"block_index={block_index} is not on {name}"
+            offset = find_stored_block(contents, data[4096 * block_index :][:4096])
+            assert offset is not None, f"block_index={block_index} is not on {name}"
             device[offset] ^= 0xFF
         device.flush()
 

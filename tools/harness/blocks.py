@@ -10,11 +10,27 @@ from collections.abc import Callable, Iterable
 import nbd
 
 BLOCK_BYTES = 4096
+SECTOR_BYTES = 512
 MIB = 1 << 20
 BLOCK_TAG = b"BLOCKTAG"
 HEADER = struct.Struct("<8sQQ")
 # What a request returned: a version (0 is a block of zeros), "corrupt", or the name of an error such as "EIO".
 Outcome = int | str
+
+
+def find_stored_block(disk_contents: bytes, block: bytes) -> int | None:
+    """Returns the offset of `block`. A disk scrambles some ranges, with one pad for all sectors, so this compares the
+    differences between sectors."""
+
+    def compute_differences(data: bytes) -> int:
+        return int.from_bytes(data[SECTOR_BYTES:]) ^ int.from_bytes(data[:-SECTOR_BYTES])
+
+    expected = compute_differences(block)
+    offsets = range(0, len(disk_contents), BLOCK_BYTES)
+    return next(
+        (start for start in offsets if compute_differences(disk_contents[start : start + BLOCK_BYTES]) == expected),
+        None,
+    )
 
 
 def make_block(version: int, offset: int) -> bytes:

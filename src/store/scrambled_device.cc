@@ -7,11 +7,30 @@
 #include "base/test_hooks.h"
 #include "store/device_io.h"
 #include "store/joined_device.h"
+#include "store/recovery_device.h"
 
 namespace fedpool::store {
 namespace {
 
 bool get_first_bit(ByteSpan sectors, size_t sector_index) { return (sectors[sector_index * kSectorBytes] & 1) != 0; }
+
+// Returns zeros for an unreadable block, which is then not written, and counts as corrupt unless it is scrambled.
+Task<Result<Buffer>> read_pending_chunk(JoinedDevice& joined_device, BlockRun chunk) {
+  const auto [device, offset] = joined_device.locate_offset(to_byte_count(chunk.address));
+  if (Result<Buffer> whole = co_await device.read(offset, to_byte_count(chunk.block_count)); whole.ok())
+    co_return whole;
+  Buffer blocks = Buffer::allocate_zeroed(to_byte_count(chunk.block_count));
+  uint64_t failed_check_count = 0;
+  for (uint64_t index = 0; index < chunk.block_count; ++index) {
+    const BlockRun run{offset / kBlockBytes + index, 1};
+    const Result<Buffer> first = co_await read_run(device, run);
+    Result<std::optional<Buffer>> block = std::optional(first.value_or(Buffer()));
+    if (!first.ok()) block = co_await retry_read(device, run, first.status(), failed_check_count);
+    FEDPOOL_CO_RETURN_IF_ERROR(block.status());
+    if (*block) std::ranges::copy(**block, blocks.data() + to_byte_count(index));
+  }
+  co_return blocks;
+}
 
 // `blocks` is the present content of the pending chunk at `address`, in which a crash may have scrambled any sectors.
 Task<Status> write_pending_chunk(JoinedDevice& device, Superblock& superblock, BlockAddress address, Buffer blocks) {
@@ -135,7 +154,7 @@ Task<Status> scramble_pending_chunk(Device& data_device, Device* log_device, Sup
     co_return absl::DataLossError(fmt::format("the superblock is corrupt: it names chunk_number={}", chunk_number));
   }
   JoinedDevice device(data_device, log_device, geometry);
-  const Result<Buffer> blocks = co_await read_run(device, chunks[chunk_number - 1]);
+  const Result<Buffer> blocks = co_await read_pending_chunk(device, chunks[chunk_number - 1]);
   FEDPOOL_CO_RETURN_IF_ERROR(blocks.status());
   FEDPOOL_CO_RETURN_IF_ERROR(
       co_await write_pending_chunk(device, superblock, chunks[chunk_number - 1].address, *blocks));

@@ -8,7 +8,10 @@ sector in free space prevented every start.
 **Fix.** The superblock lists the chunks that are still plain. One that cannot be read stays so, and each later start tries again.
 No block of zeros is written, because that failed for a sparse file on a full file system.
 
-**Cost.** The host can still read tenant data in such a chunk. A start fails while a chunk that it has to write rejects writes, or while
-an interrupted one is unreadable.
+**Cost.** The host can still read tenant data in such a chunk. A start fails while a chunk that it has to write rejects writes.
 
-**Tests.** `ScramblingTest.ChunkWithAnUnreadableBlockStaysPlainUntilALaterStart`, `ConversionWritesNoBlockOfZeros`.
+A third tester showed that one unreadable block in a chunk that a crash had interrupted prevented every start. That chunk cannot stay
+half converted, so such a block is now skipped after seven attempts, and may be corrupt when it returns.
+
+**Tests.** `ScramblingTest.ChunkWithAnUnreadableBlockStaysPlainUntilALaterStart`, `UnreadableBlockOfAnInterruptedChunkCostsOnlyItself`,
+`ConversionWritesNoBlockOfZeros`.

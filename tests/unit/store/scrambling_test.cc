@@ -163,6 +163,26 @@ TEST_F(ScramblingTest, ChunkWithAnUnreadableBlockStaysPlainUntilALaterStart) {
   expect_whole_and_scrambled();
 }
 
+TEST_F(ScramblingTest, UnreadableBlockOfAnInterruptedChunkCostsOnlyItself) {
+  ASSERT_NO_FATAL_FAILURE(convert_to_format_5());
+  const BlockRun chunk = get_superblock().compute_geometry().list_scrambling_chunks().at(1);
+  const DiskImage image = device.get_image();
+  const DiskImage log_image = log_device->get_image();
+  for (uint64_t write_index = 0; get_superblock().scrambling_progress.pending_chunk_number != 2; ++write_index) {
+    device.restore_image(image);
+    log_device->restore_image(log_image);
+    ASSERT_TRUE(start_until_write(write_index));
+    crash();
+  }
+  faults.unreadable_addresses = {chunk.address + 7};
+  ASSERT_OK(open());
+  uint64_t failure_count = 0;
+  for (uint64_t index = 0; index < store->get_capacity_bytes() / kBlockBytes; ++index) {
+    failure_count += read({index, index + 1}).ok() ? 0 : 1;
+  }
+  EXPECT_EQ(failure_count, 1);
+}
+
 TEST_F(ScramblingTest, ConversionSurvivesPowerLossesAtEveryWrite) {
   ASSERT_NO_FATAL_FAILURE(convert_to_format_5());
   const uint64_t& resumed_count = test_hooks::get_coverage_counts().at("store.scrambling_resumed") = 0;

@@ -64,6 +64,12 @@ bool is_behind_mirror(const proto::DiskHistory& history, uint64_t position, uint
   return is_complete && mirrored_incarnation != 0 && !is_among_newest(history, kMaxHistoryLength, mirrored_incarnation);
 }
 
+// Whether a truncated history lacks the incarnation of `record` although it reaches back to the time of that start.
+bool lacks_recorded_start(const proto::DiskHistory& history, const proto::HostRecord& record) {
+  return record.start_count() != 0 && history.start_count() + 1 < record.start_count() + history.incarnations_size() &&
+         !is_among_newest(history, kMaxHistoryLength, record.incarnation());
+}
+
 }  // namespace
 
 RollbackDetector::RollbackDetector(Runtime& runtime, store::Store& store, Options options)
@@ -84,7 +90,8 @@ Task<> RollbackDetector::start() {
       memory[kFinishedPositionIndex] != 0 ? memory[kFinishedPositionIndex] : memory[kPositionIndex];
   const bool is_behind_memory = is_behind_mirror(previous, position, memory[kIncarnationIndex], finished_position);
   const bool lacks_commit = is_behind_mirror(previous, position, memory[kIncarnationIndex], memory[kPositionIndex]);
-  const bool is_behind_record = is_behind_mirror(previous, position, record_.incarnation(), record_.position()) &&
+  const bool is_behind_record = (is_behind_mirror(previous, position, record_.incarnation(), record_.position()) ||
+                                 lacks_recorded_start(previous, record_)) &&
                                 !FEDPOOL_PLANTED_BUG("server.ignore_host_record");
   // A process that could not open the memory, such as one of another user, is known only to the record.
   const bool is_memory_outdated =
@@ -208,6 +215,7 @@ void RollbackDetector::extend_history(const proto::DiskHistory& previous, bool i
   const bool has_other_name = previous.has_name_checksum() ? previous.name_checksum() != history_.name_checksum()
                                                            : addresses.size() > 1 && addresses[1] != addresses[0];
   history_.set_is_renamed(previous.is_renamed() || has_other_name);
+  history_.set_start_count(previous.start_count() + 1);
   history_.set_is_truncated(previous.is_truncated());
   truncate_history(history_, kMaxHistoryLength);
 }
@@ -234,6 +242,7 @@ proto::HostRecord RollbackDetector::update_record() {
     record_.set_incarnation((*memory_)[kIncarnationIndex]);
     record_.set_position((*memory_)[kPositionIndex]);
     record_.set_host_id(options_.host_id);
+    record_.set_start_count(history_.start_count());
   }
   return record_;
 }

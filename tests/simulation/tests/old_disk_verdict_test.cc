@@ -77,6 +77,27 @@ TEST_F(OldDiskVerdict, NoLaterConfirmationCoversAnIncarnationBeforeTheRollback) 
   EXPECT_FALSE(continues_incarnation(evidence, incarnation));
 }
 
+TEST_F(OldDiskVerdict, OriginalWithATruncatedHistoryIsOldAfterItsBackupHasRun) {
+  for (int count = 0; count < 40; ++count) {
+    voter_->crash();
+    start_voter();
+  }
+  const DiskImage backup = voter_->get_device().get_image();
+  for (int count = 0; count < 20; ++count) {
+    const std::string value(4 * kKiB, static_cast<char>('a' + count));
+    ASSERT_OK(cluster_.run_task(voter_->get_instance()->get_store().commit_metadata({{"test/key", value}})));
+  }
+  cluster_.advance_time(3s);
+  voter_->crash(CrashKind::kPowerLoss);
+  const DiskImage original = voter_->get_device().get_image();
+  for (const DiskImage& image : {backup, original}) {
+    voter_->get_device().restore_image(image);
+    EXPECT_TRUE(start_voter().is_rolled_back());
+    cluster_.advance_time(20s);
+    voter_->crash(CrashKind::kPowerLoss);
+  }
+}
+
 TEST_F(OldDiskVerdict, DiskThatLacksOnlyAnUnacknowledgedWriteIsUnverifiedButNotOld) {
   voter_->get_device().get_options().min_latency = voter_->get_device().get_options().max_latency = 1ms;
   store::Store& store = voter_->get_instance()->get_store();

@@ -21,13 +21,15 @@ def start_pool(fleet: Fleet, **flags: bool) -> list[str]:
 
 
 def check_acknowledged_write(fleet: Fleet) -> None:
-    """Block 0 must have the version 2, or wait for its absent holders. A slow host may miss the window of the loss."""
+    """Block 0 must have the version 2, or wait for its absent holders."""
     outcome = read_blocks(wait_until(lambda: fleet.connect_volume("db/disk"), "an attachment"), [0])[0]
+    assert outcome in (1, 2, "EIO")
     if outcome == 1:
-        pytest.xfail("a known issue in README.md")
-    assert outcome in (2, "EIO")
+        pytest.fail("the acknowledged write is lost")
 
 
+# Not strict, because a slow host may confirm the commit before the pause. DamagedLastCommit is the strict simulation.
+@pytest.mark.xfail(strict=False, raises=pytest.fail.Exception, reason="assumption A2 of docs/guarantees.md")
 def test_confirmed_disk_with_a_damaged_last_commit_keeps_its_write(fleet: Fleet) -> None:
     damaged, lagging, _ = start_pool(fleet)
     handle = fleet.connect_volume("db/disk")
@@ -53,6 +55,7 @@ def test_confirmed_disk_with_a_damaged_last_commit_keeps_its_write(fleet: Fleet)
     check_acknowledged_write(fleet)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="assumption A1 of docs/guarantees.md")
 def test_restored_host_with_a_trusted_record_keeps_its_write(fleet: Fleet) -> None:
     restored, lagging, _ = start_pool(fleet, trust_host_record=True)
     handle = fleet.connect_volume("db/disk")
@@ -73,6 +76,7 @@ def test_restored_host_with_a_trusted_record_keeps_its_write(fleet: Fleet) -> No
     check_acknowledged_write(fleet)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="assumption A1 of docs/guarantees.md")
 def test_restored_host_keeps_an_unacknowledged_value_that_was_read(fleet: Fleet) -> None:
     fleet.start_cluster(3, servers_per_rack=3, reboot_time="10min")
     handle = fleet.connect_volume(fleet.create_volume("db", "1MiB", 100))

@@ -79,14 +79,17 @@ TimePoint SimulatedNetwork::pass_source_link(const SimulatedProcess& source, con
                                              size_t byte_count) {
   SharedLink* link = source.get_link();
   const TimePoint now = simulation_.get_time();
-  return link == nullptr || link == destination.get_link() ? now : link->outgoing.transmit_bytes(byte_count, now);
+  return link == nullptr || link == destination.get_link()
+             ? now
+             : link->outgoing.transmit_bytes(byte_count, now) + link->delay;
 }
 
 TimePoint SimulatedNetwork::pass_destination_link(const SimulatedProcess& source, const SimulatedProcess& destination,
                                                   size_t byte_count) {
   SharedLink* link = destination.get_link();
   const TimePoint now = simulation_.get_time();
-  return link == nullptr || link == source.get_link() ? now : link->incoming.transmit_bytes(byte_count, now);
+  return link == nullptr || link == source.get_link() ? now
+                                                      : link->incoming.transmit_bytes(byte_count, now) + link->delay;
 }
 
 Duration SimulatedNetwork::draw_latency() {

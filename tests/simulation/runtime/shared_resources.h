@@ -54,6 +54,7 @@ struct SharedLink {
 
   LinkQueue outgoing;
   LinkQueue incoming;
+  Duration delay{};  // Added in each direction.
 };
 
 // Cores that run the event loop iterations of several processes in order of arrival.

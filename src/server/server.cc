@@ -265,10 +265,17 @@ class StorageServer final : public Server {
            std::ranges::none_of(group_host_->list_replicas(), &proto::GroupReplicaState::is_recovering);
   }
 
-  // A permanent verdict would prevent the resumption and `server confirm` after every later reboot. A Raft replica
-  // may never recover, and needs no verdict, because no confirmation covers its state from before the rollback.
+  [[nodiscard]] bool is_directory_recovering() const {
+    return std::ranges::any_of(group_host_->list_replicas(), [](const proto::GroupReplicaState& replica) {
+      return replica.is_recovering() && replica.group_kind() == static_cast<uint32_t>(consensus::GroupKind::kDirectory);
+    });
+  }
+
+  // A permanent verdict would prevent the resumption and `server confirm` after every later reboot. Until its replica
+  // of the directory has recovered, the disk may know no other server. A replica of a deleted pool may never recover,
+  // and needs no verdict, because no confirmation covers its state from before the rollback.
   Task<> erase_rollback_after_catch_up() {
-    while (!are_grants_current() || FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
+    while (!are_grants_current() || is_directory_recovering() || FEDPOOL_PLANTED_BUG("server.rollback_never_erased")) {
       co_await sleep_for(runtime_, kCatchUpPollInterval);
     }
     co_await detector_->erase_recorded_rollback();

@@ -9,10 +9,13 @@ covered every incarnation of the history, also those from before the rollback.
 **Fix.** A start that finds its disk old clears the addresses of all earlier incarnations, so that no confirmation ever covers them.
 That holds for any state that refers to an incarnation, whenever the verdict ends.
 
-**Failed attempt.** The verdict also waited for the Raft replicas. A second tester showed that the replica of a deleted pool may never
-recover. The disk then stayed old at every boot, and blocked reads.
+The verdict also lasts until the disk's replica of the directory has recovered.
 
-**Cost.** `server confirm` succeeds on such a disk, and yet its old Raft replicas wait for their peers.
+**Failed attempts.** First the verdict waited for every Raft replica. A second tester showed that the replica of a deleted pool may
+never recover. The disk then stayed old at every boot, and blocked reads. Then it waited for none. A third tester restored a founder's
+disk from before the other servers, which a confirmation on its second boot let fork the directory: only the verdict makes a search
+wait for a server that the disk does not know.
 
-**Tests.** `OldDiskVerdict.EndsAlthoughARaftReplicaRecoversButNoConfirmationEndsThatRecovery`,
-`NoLaterConfirmationCoversAnIncarnationBeforeTheRollback`.
+**Cost.** `server confirm` may succeed on such a disk while its old replicas of pools still wait for their peers.
+
+**Tests.** `OldDiskVerdict.OutlastsARebootWhileTheDirectoryRecovers`, `NoLaterConfirmationCoversAnIncarnationBeforeTheRollback`.

@@ -58,15 +58,11 @@ TEST_F(OldDiskVerdict, HostRecordOverrulesMemoryThatHasMissedAProcess) {
   EXPECT_EQ(evidence.continued_incarnations_size(), 1);
 }
 
-TEST_F(OldDiskVerdict, EndsAlthoughARaftReplicaRecoversButNoConfirmationEndsThatRecovery) {
+TEST_F(OldDiskVerdict, OutlastsARebootWhileTheDirectoryRecovers) {
   cluster_.get_network().isolate({&voter_->get_process()});
   reboot_voter_with_old_disk();
-  EXPECT_FALSE(start_voter().is_rolled_back());
-  ASSERT_OK(voter_->get_instance()->confirm_disk());
-  cluster_.advance_time(5s);
-  const auto replicas = voter_->get_instance()->get_group_host().list_replicas();
-  EXPECT_FALSE(replicas.empty());
-  EXPECT_TRUE(std::ranges::all_of(replicas, &proto::GroupReplicaState::is_recovering));
+  EXPECT_TRUE(start_voter().is_rolled_back());
+  EXPECT_THAT(voter_->get_instance()->confirm_disk(), has_error(absl::StatusCode::kFailedPrecondition));
 }
 
 TEST_F(OldDiskVerdict, NoLaterConfirmationCoversAnIncarnationBeforeTheRollback) {

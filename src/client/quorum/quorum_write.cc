@@ -84,19 +84,7 @@ std::optional<ExtentList> QuorumWrite::resolve_prior_extents() const {
 }
 
 bool QuorumWrite::advance_state() {
-  if (route_.is_write_quorum(requests_.get_succeeded())) {
-    // A majority may have only one holder. Its host record must then reveal damage to its last commit.
-    const auto may_be_only_holder = [&](size_t index) {
-      const bool is_recorded = record_syncs_ && record_syncs_->get_succeeded()[index];
-      return !is_recorded && !route_.is_majority(MemberSet().set(index)) &&
-             route_.is_majority((~requests_.get_succeeded()).set(index));
-    };
-    bool needs_records = false;
-    for (const size_t index : MemberIndices(requests_.get_succeeded())) needs_records |= may_be_only_holder(index);
-    if (!needs_records) return commit_write();
-    std::ignore = sync_host_records();
-    return ownership_.has_ended() && finish_write(make_epoch_ended_error());
-  }
+  if (route_.is_write_quorum(requests_.get_succeeded())) return commit_write();
   if (ownership_.has_ended()) return finish_write(make_epoch_ended_error());
   const bool is_delay_known = goal_ == Goal::kReadable && ownership_.has_delayed_rewrite();
   if (route_.is_majority(requests_.get_succeeded()) && (is_delay_known || is_write_quorum_delayed()) &&

@@ -26,7 +26,7 @@
 
   Three other simulated tests failed too; we did not analyze them. The loss needs a power loss, damage to that very commit, the absence of every
   other holder and the command, so we judged the new bug worse.
-- **Second attempt,** narrower: a second round only for a write that some majority would know from one holder alone. That is no
+- **Second attempt** (a262c79b), narrower: a second round only for a write that some majority would know from one holder alone. That is no
   write of three healthy copies, but each one that a standby completes, and every write with two copies. The gateway then waits until
   the holders have synced their host records, which needs no new frame. The rollback ended, and no simulated cluster test failed
   through it. Median and p99 of single writes in ms, on real processes with emulated disks of 1 ms, on a busy host, three runs:
@@ -37,7 +37,7 @@
   | Three copies, one replica killed | 2.0 to 2.3; 5.5 to 7.5 | 7.6 to 7.7; 18.8 to 20.4 |
   | Two copies | 1.8 to 2.3; 6.3 to 7.7 | 7.8; 12.5 to 19.9 |
 
-  It is not included. Every pool with two copies, and every pool during a failure, would miss a target near its disks' latency, and would
+  It is reverted. Every pool with two copies, and every pool during a failure, would miss a target near its disks' latency, and would
   depend on the system disks, which no shaper controls. A holder that fails between the rounds also stalls the write. A complete fix
   needs this round on the data disk, a hedge for it, and its cost in the admission of targets.
 - **Rejected:** refusing the command after a recovery that found torn data. Ordinary power losses leave such data, and damage to the

@@ -39,3 +39,8 @@ Two failures are waits and reports that the guarantees allow, but the checker do
 
 `full_disks` still fails 2 of 1,500 seeds, for the [known causes](reserved-space.md#failed-rewrites-accumulate). Seven directed variants of a failed
 trim of a whole volume, on sold-out disks of 64 MiB and 500 GiB, did not reproduce them.
+
+## Undiagnosed seeds of 0.6.0
+
+At about f8f50481, seed 5044 of `--focus clones` had a read that waited 12 s for a stalled disk, and in seed 5033 of `--focus guests` the
+pool no longer fitted its servers. Seed 1091 of `--focus lost_voters` failed with `ENOSPC` at about e86ca115.

@@ -71,8 +71,9 @@ uint64_t choose_allowance(const ReplicatedState& state, const Observations& obse
   const uint64_t reserved_bytes = observations.shards[shard.shard_index()].get_min_snapshot_bytes();
   const uint64_t slot_bytes = std::max(observations.estimate_slot_bytes(shard), reserved_bytes);
   const bool is_too_small = shard.snapshot_bytes() < slot_bytes + headroom_bytes / 2;
-  const bool is_too_large =
-      shard.snapshot_bytes() > slot_bytes + 2 * headroom_bytes && are_slots_counted(observations, shard);
+  // A refused allowance shrinks without hysteresis, because the smaller one may fit.
+  const uint64_t max_bytes = slot_bytes + (is_allowance_refused(observations, shard) ? 1 : 2) * headroom_bytes;
+  const bool is_too_large = shard.snapshot_bytes() > max_bytes && are_slots_counted(observations, shard);
   return is_too_small || is_too_large ? round_up(slot_bytes + headroom_bytes, kBlockBytes) : shard.snapshot_bytes();
 }
 

@@ -130,7 +130,7 @@ Status CloneWorkload::read_remaining_blocks(SimulatedGateway& gateway, CheckedVo
         volume.run_request(gateway, TenantRequest::cover_blocks(TenantRequest::Type::kRead, range)));
   };
   const TimePoint start_time = context_.simulation.get_time();
-  const Status status = read_blocks(blocks);
+  Status status = read_blocks(blocks);
   if (!absl::IsDataLoss(status) || !has_given_up_block(volume, blocks, start_time)) return status;
   FEDPOOL_COVER("exception.source_given_up");
   for (uint64_t block = blocks.begin; block < blocks.end; ++block) {

@@ -11,7 +11,6 @@ namespace {
 using absl::StatusCode;
 using proto::VolumeRollback;
 using proto::VolumeSnapshot;
-using proto::VolumeSource;
 using testing::Contains;
 using testing::HasSubstr;
 

@@ -2,6 +2,7 @@
 
 FIRST_SEED ?= 1
 SEED_COUNT ?= 1000
+PREVIOUS_RELEASE ?= 0.5.0
 
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
@@ -71,7 +72,12 @@ bench-ceph:
 	@scripts/install_packages.sh ceph
 	$(MAKE) bench BENCH_FLAGS="--peer ceph=bench/ceph_cluster.sh $(BENCH_FLAGS)"
 
-.PHONY: bench-packages bench-ceph
+.PHONY: bench-packages bench-ceph bench-attainment
+
+# Run it before each release, on an idle machine with 32 cores.
+bench-attainment: build
+	scripts/build_releases.sh
+	$(PYTHON) -u bench/compare_attainment.py build/release/fedpool build/releases/fedpool-$(PREVIOUS_RELEASE) $(ATTAINMENT_FLAGS)
 
 bench-scale: build
 	cmake --build build/release --target scale_benchmark

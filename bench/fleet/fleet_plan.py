@@ -1,5 +1,6 @@
 """The servers, pools and volumes of a fleet run. Every host derives the same plan from the same options."""
 
+import dataclasses
 import math
 import random
 from dataclasses import dataclass
@@ -104,6 +105,14 @@ def list_failed_servers(options: FleetOptions) -> list[str]:
     """The last rack fails, so that the join addresses in the first one stay up."""
     names = [server.name for server in plan_servers(options) if server.rack_index == options.rack_count - 1]
     return names[: options.failed_server_count]
+
+
+def plan_churn(options: FleetOptions) -> dict[str, Server]:
+    """Return the server of each churn event. None is in the first or the last rack."""
+    servers = [server for server in plan_servers(options) if 0 < server.rack_index < options.rack_count - 1]
+    killed, drained = servers[len(servers) // 3], servers[2 * len(servers) // 3]
+    added = dataclasses.replace(killed, name="added-server", port_offset=options.servers_per_host)
+    return {"kill": killed, "drain": drained, "add": added}
 
 
 def distribute_total(weights: list[float], total: float, limit: float) -> list[float]:

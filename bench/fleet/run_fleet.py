@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Run a fleet of real-size servers and pools through a rack failure under verified load, and then a cold start.
+"""Run a fleet of real-size servers and pools through churn and a rack failure under verified load, and a cold start.
 
 Start this program on every host, with the same arguments except --host-index. Host 0 is the operator's and runs no
 server. Each host writes one record, and report_fleet.py combines them. See docs/internals/testing.md.
@@ -16,6 +16,7 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -37,6 +38,8 @@ HTTP_PORT_OFFSET = 2
 GATEWAY_PORT_OFFSET = 16
 # Gossip samples of the racks lag behind the server list, and token buckets refill after the prefill.
 SETTLE_DELAY_S = 10
+# A server drains and another arrives this long after the rack's failure, while its moves start.
+CHURN_DELAY_S = 20
 PHASES = [
     "start",
     "join",
@@ -185,7 +188,11 @@ class FleetRun:
         with subprocess.Popen(command, stdout=subprocess.PIPE) as probe:
             host.record_stages()
             host.start_workloads()
+            # The killed server is repaired before the rack fails; otherwise some shards would lose their majority.
+            host.apply_churn_event("kill")
             failure_time = start_time + arguments.baseline_s
+            for event in ("drain", "add"):
+                threading.Timer(failure_time + CHURN_DELAY_S - time.time(), host.apply_churn_event, [event]).start()
             for signal_time, signal_number in (
                 (failure_time, signal.SIGSTOP),
                 (failure_time + arguments.failure_s, signal.SIGCONT),

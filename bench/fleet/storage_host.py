@@ -1,6 +1,7 @@
 """One host's part of a fleet run: its servers, gateways, pools and loads."""
 
 import dataclasses
+import functools
 import json
 import math
 import os
@@ -65,10 +66,15 @@ class StorageHost:
         self._sampler = sampler
         all_servers = fleet_plan.plan_servers(options)
         self._failed_names = set(fleet_plan.list_failed_servers(options))
+        churn = fleet_plan.plan_churn(options)
+        self._lost_names = self._failed_names | {churn["kill"].name, churn["drain"].name}
+        self._churn = {event: server for event, server in churn.items() if server.host_index == host_index}
+        self._host_index = host_index
         self._servers = [server for server in all_servers if server.host_index == host_index]
         self._pools = [pool for pool in fleet_plan.plan_pools(options) if pool.host_index == host_index]
         self._volumes = [volume for volume in fleet_plan.plan_volumes(options) if volume.host_index == host_index]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._retired_processes: list[subprocess.Popen[bytes]] = []
         self._deadline = math.inf
         self._loads: dict[Volume, LoadProcess] = {}
         self._errors: list[JsonObject] = record.setdefault("errors", [])
@@ -85,7 +91,7 @@ class StorageHost:
     def start_gateways(self) -> None:
         for index in range(self._options.gateways_per_host):
             name = f"gateway-{index}"
-            flags = [f"--name={self._servers[0].name}-{name}", f"--nbd-socket={self._directory / name}.sock"]
+            flags = [f"--name=host-{self._host_index}-{name}", f"--nbd-socket={self._directory / name}.sock"]
             flags.append(f"--http-listen={self._get_http_address(index)}")
             self._start_process(name, "gateway", *flags, f"--state-dir={self._directory / name}")
         for index in range(self._options.gateways_per_host):
@@ -169,7 +175,7 @@ class StorageHost:
         run_concurrently(prefill_volume, range(len(self._volumes)))
 
     def record_pools(self, label: str) -> None:
-        """Record each pool's state, its roles on the failed servers, and its recent events under `label`."""
+        """Record each pool's state, its roles on failed or drained servers, and its recent events under `label`."""
         self._deadline = time.time() + INSPECTION_TIMEOUT_S
 
         def record_pool(pool: Pool) -> None:
@@ -179,7 +185,7 @@ class StorageHost:
             }
             for role in ("members", "standbys", "voters"):
                 names = set(status[role] or [])
-                entry[role] = {"count": len(names), "failed_count": len(names & self._failed_names)}
+                entry[role] = {"count": len(names), "failed_count": len(names & self._lost_names)}
             events = json.loads(self._cli.run("pool", "events", pool.name, "--json", timeout_s=INSPECTION_TIMEOUT_S))
             entry["last_events"] = {event["kind"]: [event["time"], event["message"]] for event in events}
             self._pool_records[pool.name][label] = entry
@@ -208,6 +214,22 @@ class StorageHost:
         for name in self._failed_names & self._processes.keys():
             self._processes[name].send_signal(signal_number)
 
+    def apply_churn_event(self, event: str) -> None:
+        """Do nothing unless the server of `event` is on this host. A killed or drained server never restarts."""
+        if (server := self._churn.get(event)) is None:
+            return
+        if event == "add":
+            self._servers.append(server)
+            self._start_server(server)
+            return
+        self._servers.remove(server)
+        self._retired_processes.append(process := self._processes.pop(server.name))
+        if event == "kill":
+            process.kill()
+        else:
+            self._deadline = math.inf
+            self._try_step(functools.partial(self._cli.run, "server", "drain", server.name))
+
     def wait_for_workloads(self) -> None:
         for volume, load in self._loads.items():
             self._volume_records[get_export_name(volume)]["load"] = dataclasses.asdict(load.wait_for_workload())
@@ -230,8 +252,10 @@ class StorageHost:
         for name, process in self._processes.items():
             if process.poll() is not None:
                 self._errors.append({"time": time.time(), "message": f"{name} exited {process.returncode}"})
-            process.send_signal(signal.SIGKILL)
-        for process in self._processes.values():
+        processes = [*self._processes.values(), *self._retired_processes]
+        for process in processes:
+            process.kill()
+        for process in processes:
             process.wait()
         self._processes.clear()
 

@@ -10,9 +10,10 @@ namespace fedpool::cli {
 
 inline constexpr const char* kDefaultHostRecordDirectory = "/var/lib/fedpool-host";
 
-// Returns the file in `directory` with the host record of the disk at `device_path`. The first read creates and locks
-// it, and fails if a reboot or a new container would erase the file but not that disk. Each operation runs on a thread
-// of its own, so a stalled system disk blocks neither the event loop nor the exit. One operation may run at a time.
+// Returns the host record of the disk at `device_path`. It is a region of a file that the servers with this `directory`
+// share and sync together; see docs/internals/formats.md. The first operation must be a read. It creates and locks the
+// record, and fails if a reboot or a new container would erase the record but not that disk. Operations run on another
+// thread, so a stalled system disk blocks neither the event loop nor the exit. One operation may run at a time.
 std::shared_ptr<Device> make_host_record_file(LinuxRuntime& runtime, const std::filesystem::path& directory,
                                               const std::filesystem::path& device_path, ServerId server_id);
 

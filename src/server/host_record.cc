@@ -26,24 +26,13 @@ struct SlotHeader {
 
 constexpr size_t kChecksumOffset = kBlockBytes - sizeof(uint32_t);
 
-Buffer encode_slot(const std::string& record, uint64_t sequence) {
-  Buffer slot = Buffer::allocate_zeroed(kBlockBytes);
-  const SlotHeader header{sequence, record.size()};
-  std::memcpy(slot.data(), &header, sizeof(header));
-  std::ranges::copy(record, slot.data() + sizeof(header));
-  const uint32_t checksum = compute_crc32c(slot.get_slice(0, kChecksumOffset));
-  std::memcpy(slot.data() + kChecksumOffset, &checksum, sizeof(checksum));
-  return slot;
-}
-
-// Returns the sequence and the record. The sequence is 0 if the slot is empty or damaged.
-std::pair<uint64_t, std::string> decode_slot(const Buffer& slot) {
+HostRecordSlot decode_slot(ByteSpan bytes) {
   SlotHeader header;
-  std::memcpy(&header, slot.data(), sizeof(header));
+  std::memcpy(&header, bytes.data(), sizeof(header));
   if (header.record_bytes > kChecksumOffset - sizeof(header)) return {};
-  std::string record(slot.data() + sizeof(header), slot.data() + sizeof(header) + header.record_bytes);
-  if (!std::ranges::equal(slot, encode_slot(record, header.sequence))) return {};
-  return {header.sequence, std::move(record)};
+  const ByteSpan record = bytes.subspan(sizeof(header), header.record_bytes);
+  HostRecordSlot slot{header.sequence, std::string(record.begin(), record.end())};
+  return std::ranges::equal(bytes, encode_slot(slot)) ? slot : HostRecordSlot();
 }
 
 // A killed process may have left a write in the cache. It must be durable before the other slot is overwritten.
@@ -59,6 +48,20 @@ Status make_timeout_error(std::string_view operation, Duration timeout) {
 
 }  // namespace
 
+std::vector<uint8_t> encode_slot(const HostRecordSlot& slot) {
+  std::vector<uint8_t> bytes(kBlockBytes);
+  const SlotHeader header{slot.sequence, slot.record.size()};
+  std::memcpy(bytes.data(), &header, sizeof(header));
+  std::ranges::copy(slot.record, bytes.data() + sizeof(header));
+  const uint32_t checksum = compute_crc32c(ByteSpan(bytes).first(kChecksumOffset));
+  std::memcpy(bytes.data() + kChecksumOffset, &checksum, sizeof(checksum));
+  return bytes;
+}
+
+HostRecordSlot decode_latest_slot(ByteSpan slots) {
+  return std::max(decode_slot(slots.first(kBlockBytes)), decode_slot(slots.subspan(kBlockBytes, kBlockBytes)));
+}
+
 HostRecordWriter::HostRecordWriter(Runtime& runtime, std::shared_ptr<Device> device)
     : runtime_(runtime), device_(std::move(device)) {
   if (!device_) status_ = absl::UnimplementedError("the server has no device for a host record");
@@ -71,9 +74,8 @@ Task<proto::HostRecord> HostRecordWriter::load_record() {
                                    .value_or(make_timeout_error("read", kLoadTimeout));
   set_status(slots.status());
   if (!slots.ok()) co_return record;
-  std::tie(stored_sequence_, stored_record_) =
-      std::max(decode_slot(slots->get_slice(0, kBlockBytes)), decode_slot(slots->get_slice(kBlockBytes, kBlockBytes)));
-  if (!record.ParseFromString(stored_record_)) record.Clear();
+  stored_slot_ = decode_latest_slot(*slots);
+  if (!record.ParseFromString(stored_slot_.record)) record.Clear();
   co_return record;
 }
 
@@ -95,7 +97,7 @@ Task<> HostRecordWriter::run_writes() {
   while (true) {
     const uint64_t sync_count = requested_sync_count_;
     std::string record = make_record_().SerializeAsString();
-    if (record != stored_record_ || !status_.ok()) co_await write_record(std::move(record));
+    if (record != stored_slot_.record || !status_.ok()) co_await write_record(std::move(record));
     completed_sync_count_ = sync_count;
     sync_ended_.notify_all();
     if (requested_sync_count_ != sync_count && status_.ok()) continue;
@@ -109,14 +111,11 @@ Task<> HostRecordWriter::run_writes() {
 Task<> HostRecordWriter::write_record(std::string record) {
   Timer timeout(runtime_, [this] { set_status(make_timeout_error("write", kWriteTimeout)); });
   timeout.start_after(kWriteTimeout);
-  const uint64_t sequence = stored_sequence_ + 1;
-  const uint64_t offset = FEDPOOL_PLANTED_BUG("server.host_record_in_one_slot") ? 0 : sequence % 2 * kBlockBytes;
+  HostRecordSlot slot{stored_slot_.sequence + 1, std::move(record)};
+  const uint64_t offset = FEDPOOL_PLANTED_BUG("server.host_record_in_one_slot") ? 0 : slot.get_offset();
   const Status status =
-      co_await device_->write(offset, encode_slot(record, sequence), Device::Durability::kOnCompletion);
-  if (status.ok()) {
-    stored_sequence_ = sequence;
-    stored_record_ = std::move(record);
-  }
+      co_await device_->write(offset, Buffer::copy_from(encode_slot(slot)), Device::Durability::kOnCompletion);
+  if (status.ok()) stored_slot_ = std::move(slot);
   if (timeout.is_pending()) set_status(status);
 }
 

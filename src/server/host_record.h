@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/task_scope.h"
 #include "runtime/condition.h"
@@ -13,6 +14,18 @@ namespace fedpool::server {
 
 // The record has two slots of one block each. They are written alternately, so a torn write leaves the previous record.
 inline constexpr uint64_t kHostRecordBytes = 2 * kBlockBytes;
+
+struct HostRecordSlot {
+  uint64_t sequence = 0;  // Zero if the slot is empty or damaged.
+  std::string record;     // A serialized proto::HostRecord.
+
+  [[nodiscard]] uint64_t get_offset() const { return sequence % 2 * kBlockBytes; }
+  auto operator<=>(const HostRecordSlot&) const = default;
+};
+
+std::vector<uint8_t> encode_slot(const HostRecordSlot& slot);
+// `slots` has kHostRecordBytes.
+HostRecordSlot decode_latest_slot(ByteSpan slots);
 
 // Keeps a proto::HostRecord on a device outside the server's disk, at most about a second behind that disk. A failed or
 // stalled device delays a caller by at most one timeout, and no further caller until it has recovered.
@@ -43,8 +56,7 @@ class HostRecordWriter {
   std::function<proto::HostRecord()> make_record_;
   std::function<void()> handle_status_change_;
   Status status_;
-  std::string stored_record_;
-  uint64_t stored_sequence_ = 0;
+  HostRecordSlot stored_slot_;
   uint64_t requested_sync_count_ = 0;
   uint64_t completed_sync_count_ = 0;
   Condition sync_requested_{runtime_};

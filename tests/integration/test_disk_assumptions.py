@@ -37,7 +37,7 @@ def test_confirmed_disk_with_a_damaged_last_commit_keeps_its_write(fleet: Fleet)
     assert write_blocks(handle, 2, [BLOCK_BYTES]) == {BLOCK_BYTES: 2}
     # The next write of the record is then about a second away.
     time.sleep(RECORD_DELAY_S)
-    (record_path,) = fleet.nodes[damaged].host.host_record_directory.glob("?" * 16)
+    record_path = fleet.nodes[damaged].host.host_record_directory / "records"
     record = record_path.read_bytes()
     write_blocks(handle, 3, [BLOCK_BYTES])
     wait_until(lambda: record_path.read_bytes() != record, "a write of the record", interval_s=0.005)

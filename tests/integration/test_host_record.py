@@ -7,7 +7,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from harness.blocks import MIB, count_versions, fill_range, make_block, read_blocks, write_blocks
+from harness.blocks import BLOCK_BYTES, MIB, count_versions, fill_range, make_block, read_blocks, write_blocks
 from harness.fleet import Fleet
 from harness.nbd_clients import run_client
 from harness.waiting import wait_until
@@ -25,8 +25,7 @@ def create_filled_volume(fleet: Fleet, size: str = "1MiB", iops: int = 100, **ta
 
 
 def read_host_record(fleet: Fleet, name: str) -> bytes:
-    (path,) = fleet.nodes[name].host.host_record_directory.iterdir()
-    return path.read_bytes()
+    return b"".join(path.read_bytes() for path in sorted(fleet.nodes[name].host.host_record_directory.iterdir()))
 
 
 def is_volatile(path: Path) -> bool:
@@ -193,7 +192,56 @@ def test_disks_of_0_4_1_open_without_a_record(fleet: Fleet, get_release_binary: 
     assert set(count_versions(fleet.connect_volume("db/disk"))) == {1}
     for name in names:
         assert MISSING_RECORD_MESSAGE not in fleet.read_log(name)
-        assert any(read_host_record(fleet, name))
+        assert any((fleet.nodes[name].host.host_record_directory / "records").read_bytes()[BLOCK_BYTES:])
+
+
+@pytest.mark.parametrize("is_downgraded", [False, True], ids=["upgrade", "downgrade"])
+def test_old_disk_of_0_5_0_is_detected_across_versions(
+    fleet: Fleet, get_release_binary: Callable[[str], Path], is_downgraded: bool
+) -> None:
+    binary, old_binary = fleet.cli.binary, get_release_binary("0.5.0").resolve()
+    fleet.cli.binary = old_binary
+    fleet.start_cluster(3)
+    handle = create_filled_volume(fleet)
+    if is_downgraded:
+        fleet.stop_processes("r0s0")
+        copy = fleet.copy_disk("r0s0")
+        fleet.nodes["r0s0"].binary = binary
+        fleet.start_processes("r0s0")
+    else:
+        copy = copy_running_disk(fleet, "r0s0")
+        write_until_recorded(fleet, handle, "r0s0", 2)
+    fleet.cut_power("r0s0", "r1s0")
+    fleet.restore_disk("r0s0", copy)
+    fleet.nodes["r0s0"].binary = old_binary if is_downgraded else binary
+    fleet.nodes["r1s0"].binary = binary
+    fleet.start_processes("r0s0", "r1s0")
+    assert OLD_DISK_MESSAGE in fleet.read_log("r0s0")
+    assert OLD_DISK_MESSAGE not in fleet.read_log("r1s0")
+    assert MISSING_RECORD_MESSAGE not in fleet.read_log("r0s0") + fleet.read_log("r1s0")
+
+
+def test_servers_of_both_versions_share_a_directory_beside_a_paused_one(
+    loopback_fleet: Fleet, get_release_binary: Callable[[str], Path]
+) -> None:
+    fleet = loopback_fleet
+    fleet.define_racks(5)
+    directory = fleet.directory / "host"
+    for name in fleet.list_server_names():
+        fleet.nodes[name].flags["host_record_dir"] = directory
+    fleet.nodes["r0s0"].binary = get_release_binary("0.5.0").resolve()
+    fleet.start_cluster()
+    handle = create_filled_volume(fleet)
+    paused_name, *running_names = sorted(fleet.cli.get_pool("db")["members"], reverse=True)
+    assert (directory / "records").stat().st_size == 4 * 3 * BLOCK_BYTES
+    fleet.pause_processes(paused_name)
+    # A server writes its record again only after the previous write is durable.
+    for version in range(2, 6):
+        records = (directory / "records").read_bytes()
+        fill_range(handle, version)
+        wait_until(lambda: (directory / "records").read_bytes() != records, "a write of a record")  # noqa: B023
+    for name in running_names:
+        assert "cannot keep the host record" not in fleet.read_log(name)
 
 
 def test_status_warns_of_a_directory_that_cannot_be_created(loopback_fleet: Fleet) -> None:

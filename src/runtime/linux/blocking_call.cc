@@ -2,28 +2,82 @@
 
 #include <sys/eventfd.h>
 
+#include <condition_variable>
 #include <future>
+#include <mutex>
+#include <queue>
 #include <thread>
 
 #include "base/file_descriptor.h"
 
 namespace fedpool {
 
-Task<Status> run_on_thread(LinuxRuntime& runtime, std::function<Status()> function) {
-  const auto event = std::make_shared<FileDescriptor>(eventfd(0, EFD_CLOEXEC));
-  if (!event->is_open()) co_return absl::ErrnoToStatus(errno, "cannot create an eventfd");
-  std::packaged_task<Status()> operation(std::move(function));
-  std::future<Status> status = operation.get_future();
-  try {
-    std::thread([event, operation = std::move(operation)]() mutable {
-      operation();
-      eventfd_write(event->get(), 1);
-    }).detach();
-  } catch (const std::system_error& error) {
-    co_return absl::ErrnoToStatus(error.code().value(), "cannot start a thread");
+struct BlockingThread::Queue {
+  using Operation = std::packaged_task<Status()>;  // An empty one ends the thread.
+
+  void push_operation(Operation operation) {
+    {
+      const std::scoped_lock lock(mutex);
+      operations.push(std::move(operation));
+    }
+    operation_added.notify_one();
   }
-  co_await runtime.wait_until_readable(event->get());
+
+  Operation pop_operation() {
+    std::unique_lock lock(mutex);
+    operation_added.wait(lock, [&] { return !operations.empty(); });
+    Operation operation = std::move(operations.front());
+    operations.pop();
+    return operation;
+  }
+
+  void run_operations() {
+    while (true) {
+      Operation operation = pop_operation();
+      if (!operation.valid()) return;
+      operation();
+      eventfd_write(completion_event.get(), 1);
+    }
+  }
+
+  std::mutex mutex;
+  std::condition_variable operation_added;
+  std::queue<Operation> operations;
+  FileDescriptor completion_event{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+};
+
+BlockingThread::~BlockingThread() {
+  if (queue_) queue_->push_operation({});
+}
+
+Task<Status> BlockingThread::run_function(std::function<Status()> function) {
+  if (!queue_) FEDPOOL_CO_RETURN_IF_ERROR(start_thread());
+  Queue::Operation operation(std::move(function));
+  std::future<Status> status = operation.get_future();
+  queue_->push_operation(std::move(operation));
+  do {
+    co_await runtime_.wait_until_readable(queue_->completion_event.get());
+    eventfd_t completion_count = 0;
+    eventfd_read(queue_->completion_event.get(), &completion_count);
+  } while (status.wait_for(0s) != std::future_status::ready);
   co_return status.get();
+}
+
+Status BlockingThread::start_thread() {
+  auto queue = std::make_shared<Queue>();
+  if (!queue->completion_event.is_open()) return absl::ErrnoToStatus(errno, "cannot create an eventfd");
+  try {
+    std::thread([queue] { queue->run_operations(); }).detach();
+  } catch (const std::system_error& error) {
+    return absl::ErrnoToStatus(error.code().value(), "cannot start a thread");
+  }
+  queue_ = std::move(queue);
+  return absl::OkStatus();
+}
+
+Task<Status> run_on_thread(LinuxRuntime& runtime, std::function<Status()> function) {
+  BlockingThread thread(runtime);
+  co_return co_await thread.run_function(std::move(function));
 }
 
 }  // namespace fedpool

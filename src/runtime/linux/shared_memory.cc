@@ -47,4 +47,11 @@ Result<HostMemoryPtr> map_network_namespace_memory() {
   return map_object(fmt::format("link-{}-{}", geteuid(), attributes.st_ino), /*is_exclusive=*/false);
 }
 
+Result<HostMemoryPtr> map_file_memory(int descriptor) {
+  struct stat attributes{};
+  if (fstat(descriptor, &attributes) != 0) return absl::ErrnoToStatus(errno, "fstat");
+  return map_object(fmt::format("file-{}-{}-{}", geteuid(), attributes.st_dev, attributes.st_ino),
+                    /*is_exclusive=*/false);
+}
+
 }  // namespace fedpool

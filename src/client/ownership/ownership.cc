@@ -118,7 +118,7 @@ void Ownership::start_write(UncommittedWrite& write) {
 }
 
 void Ownership::start_history_write(UncommittedWrite& write) {
-  write.version = {epoch_, ++last_sequence_};
+  write.version = state_.last_write_version = {epoch_, ++last_sequence_};
   write.earlier_write_count = limited_write_count_;
   uncommitted_writes_.push_back(write);
   if (last_sequence_ >= replication::kMaxSequence - 2 * replication::kZeroKindCount) end_epoch();

@@ -28,6 +28,7 @@ struct OwnerState {
   uint64_t owner_id = gateway.runtime.get_random().draw_id<uint64_t>();
   // The highest epoch that this or another owner is known to have used.
   uint64_t highest_epoch = 0;
+  Version last_write_version;  // The highest that this owner has given to a write.
   TimePoint space_shortage_time = TimePoint::min();  // When a rewrite last failed for lack of space.
   replication::CommitState commit_state;
   replication::ResumptionTokens resumption_tokens;

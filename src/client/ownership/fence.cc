@@ -202,13 +202,27 @@ Task<Status> seal_members(Ownership& ownership, const replication::CommitState& 
   sync_request.set_syncs_host_record(!FEDPOOL_PLANTED_BUG("seal_without_host_record"));
   MemberSet sealed;
   MemberSet recorded;
+  MemberSet failed;
   MemberSet full;
   // Without a write quorum, the seal survives an old disk only if that disk is detected.
   const auto is_stored = [&] { return route.is_write_quorum(sealed) || route.is_majority(recorded); };
-  replication::MemberCalls calls(ownership.get_runtime(), route.get_all(), [&](size_t index) -> Task<> {
+  const auto expects_write_quorum = [&] {
+    const MemberSet unavailable = failed | ownership.get_stalled_members() | route.find_unresponsive(kStallTime);
+    return route.is_write_quorum(sealed | ~unavailable);
+  };
+  Runtime& runtime = ownership.get_runtime();
+  const TimePoint sync_time =
+      runtime.get_time() + route.get_round_trip().extend_delay(kStallTime, rpc::kHedgeRoundTripCount);
+  Condition member_replied(runtime);
+  replication::MemberCalls calls(runtime, route.get_all(), [&](size_t index) -> Task<> {
     Status status = (co_await call_member(ownership, index, request)).status();
     sealed[index] = sealed[index] || status.ok();
+    failed[index] = !status.ok();
     full[index] = absl::IsResourceExhausted(status);
+    member_replied.notify_all();
+    while (status.ok() && !is_stored() && expects_write_quorum() && runtime.get_time() < sync_time) {
+      co_await member_replied.wait_until(sync_time);
+    }
     if (status.ok() && !is_stored()) {
       status = (co_await call_member(ownership, index, sync_request)).status();
       recorded[index] = status.ok();

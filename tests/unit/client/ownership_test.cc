@@ -29,6 +29,20 @@ class Takeover : public ShardFixture {
     return owner;
   }
 
+  int count_host_record_syncs_of_a_takeover() {
+    const auto sync_count = std::make_shared<int>(0);
+    for (Server& server : servers) {
+      server.instance->host->set_host_record_sync([sync_count]() -> Task<> {
+        ++*sync_count;
+        co_return;
+      });
+    }
+    EXPECT_EQ(read_block(add_gateway(), 0), 1);
+    EXPECT_TRUE(has_seal_record(0));
+    simulation.advance_time(1s);
+    return *sync_count;
+  }
+
   // Returns a gateway that is paused after its write of the value 2 to block 0 has reached the replicas.
   Gateway& pause_during_write() {
     create_shard(3, 1);
@@ -283,6 +297,17 @@ TEST_F(Takeover, NewOwnerDoesNotWaitForAWriteThatOnlyAStalledDiskHolds) {
   const TimePoint start_time = simulation.get_time();
   EXPECT_EQ(read_block(add_gateway(), 0), 1);
   EXPECT_LT((simulation.get_time() - start_time) / 1ms, 4000);
+}
+
+TEST_F(Takeover, SealWithAWriteQuorumSyncsNoHostRecord) {
+  abandon_write_on_one_replica();
+  EXPECT_EQ(count_host_record_syncs_of_a_takeover(), 0);
+}
+
+TEST_F(Takeover, SealWithoutAWriteQuorumSyncsTheHostRecords) {
+  abandon_write_on_one_replica();
+  servers[3].process.pause();
+  EXPECT_GE(count_host_record_syncs_of_a_takeover(), 2);
 }
 
 TEST_F(Takeover, IdleOwnerOverwritesVoidVersionsAndDropsTheSeal) {

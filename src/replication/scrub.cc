@@ -15,7 +15,7 @@ constexpr Duration kMinPassPause = 10s;
 constexpr Duration kMaxPassPause = 1h;
 // The remainder of kScrubPeriod absorbs busy times and restarts.
 constexpr Duration kPlannedPassDuration = kScrubPeriod * 6 / 7;
-// A server that is ahead of that plan pauses this many times as long as each read took.
+// An idle server that is ahead of that plan pauses this many times as long as each read took.
 constexpr int kPauseFactor = 30;
 constexpr Duration kMinPause = 100ms;
 constexpr Duration kMaxPause = 5s;
@@ -38,9 +38,9 @@ Duration compute_pass_age(const proto::ScrubCursor& cursor, Runtime& runtime) {
 
 }  // namespace
 
-Duration compute_scrub_interval(Duration read_duration, uint64_t read_bytes, uint64_t used_bytes) {
-  return std::min(read_duration + std::clamp(read_duration * kPauseFactor, kMinPause, kMaxPause),
-                  compute_planned_duration(std::max(read_bytes, kBlockBytes), used_bytes));
+Duration compute_scrub_interval(Duration read_duration, uint64_t read_bytes, uint64_t used_bytes, bool is_idle) {
+  const Duration pause = is_idle ? std::clamp(read_duration * kPauseFactor, kMinPause, kMaxPause) : kMaxPause;
+  return std::min(read_duration + pause, compute_planned_duration(std::max(read_bytes, kBlockBytes), used_bytes));
 }
 
 void ScrubPacer::resume_pass(TimePoint start_time, uint64_t read_bytes, uint64_t used_bytes) {
@@ -48,9 +48,9 @@ void ScrubPacer::resume_pass(TimePoint start_time, uint64_t read_bytes, uint64_t
 }
 
 TimePoint ScrubPacer::record_step(TimePoint start_time, Duration read_duration, uint64_t read_bytes,
-                                  uint64_t used_bytes) {
+                                  uint64_t used_bytes, bool is_idle) {
   const uint64_t speed_factor = planned_time_ < start_time ? kCatchUpFactor : 1;
-  const Duration interval = compute_scrub_interval(read_duration, read_bytes, speed_factor * used_bytes);
+  const Duration interval = compute_scrub_interval(read_duration, read_bytes, speed_factor * used_bytes, is_idle);
   planned_time_ += compute_planned_duration(read_bytes, used_bytes);
   if (read_duration > interval) read_count_ = std::min(read_count_ + 1, kMaxConcurrentReads);
   if (2 * read_duration < interval) read_count_ = std::max<size_t>(read_count_ - 1, 1);
@@ -67,6 +67,13 @@ Scrubber::Scrubber(const MemberContext& context, std::function<MemberPtr(GrantId
 void Scrubber::update_progress() {
   const uint64_t total_bytes = std::max(context_.store.get_used_bytes(), cursor_.read_bytes() + 1);
   progress_ = {static_cast<uint32_t>(100 * cursor_.read_bytes() / total_bytes), cursor_.completion_time_s()};
+}
+
+bool Scrubber::check_idleness() {
+  double units = 0;
+  for (const auto io_class : {shaper::IoClass::kWithinBudget, shaper::IoClass::kAboveBudget, shaper::IoClass::kRepair})
+    units += context_.shaper.get_delivered_units()[static_cast<size_t>(io_class)];
+  return std::exchange(foreground_units_, units) == units;
 }
 
 Task<> Scrubber::run_passes() {
@@ -105,8 +112,8 @@ Task<> Scrubber::scrub_object(store::ObjectId object_id) {
     if (!member) co_return;
     const TimePoint start_time = runtime.get_time();
     const uint64_t byte_count = co_await read_next_blocks(*member, object_id.volume_id);
-    const TimePoint next_time =
-        pacer_.record_step(start_time, runtime.get_time() - start_time, byte_count, context_.store.get_used_bytes());
+    const TimePoint next_time = pacer_.record_step(start_time, runtime.get_time() - start_time, byte_count,
+                                                   context_.store.get_used_bytes(), check_idleness());
     cursor_.set_read_bytes(cursor_.read_bytes() + byte_count);
     co_await maybe_persist_cursor();
     co_await sleep_until(runtime, next_time);

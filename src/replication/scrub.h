@@ -10,7 +10,8 @@ namespace fedpool::replication {
 inline constexpr Duration kScrubPeriod = std::chrono::days(7);
 
 // Returns the time from the start of one read, of `read_bytes`, to the next, on a server that stores `used_bytes`.
-Duration compute_scrub_interval(Duration read_duration, uint64_t read_bytes, uint64_t used_bytes);
+// Only an idle server reads faster than kScrubPeriod requires, apart from one read in 5 s.
+Duration compute_scrub_interval(Duration read_duration, uint64_t read_bytes, uint64_t used_bytes, bool is_idle);
 
 // Keeps a pass within kScrubPeriod, at any latency of the device and after any delay. Performs no I/O.
 class ScrubPacer {
@@ -18,7 +19,8 @@ class ScrubPacer {
   // The pass has started at `start_time`, and has read `read_bytes` of `used_bytes` since.
   void resume_pass(TimePoint start_time, uint64_t read_bytes, uint64_t used_bytes);
   // Returns when the next step starts.
-  TimePoint record_step(TimePoint start_time, Duration read_duration, uint64_t read_bytes, uint64_t used_bytes);
+  TimePoint record_step(TimePoint start_time, Duration read_duration, uint64_t read_bytes, uint64_t used_bytes,
+                        bool is_idle);
   // Returns the number of concurrent reads for the next step.
   [[nodiscard]] size_t get_read_count() const { return read_count_; }
 
@@ -46,6 +48,8 @@ class Scrubber {
   Task<uint64_t> find_next_blocks(store::ObjectId object_id, std::vector<BlockRange>& ranges);
   Task<> maybe_persist_cursor();
   void update_progress();
+  // Returns whether the device has served no tenant and no repair since the previous call.
+  bool check_idleness();
 
   const MemberContext& context_;
   std::function<MemberPtr(GrantId)> find_member_;
@@ -53,6 +57,7 @@ class Scrubber {
   ScrubProgress progress_;
   TimePoint persist_time_;
   ScrubPacer pacer_;
+  double foreground_units_ = 0;
   TaskScope task_;
 };
 

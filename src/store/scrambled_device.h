@@ -16,8 +16,19 @@ class BlockScrambler {
   [[nodiscard]] bool has_scrambled_block(BlockRun run) const;
   // Returns a copy of the blocks at `address`, scrambled if they are plain, and plain if they are scrambled.
   [[nodiscard]] Buffer scramble_blocks(BlockAddress address, ByteSpan blocks) const;
+  // Returns the plain contents of the stored `blocks`, among which the conversion may have skipped some.
+  [[nodiscard]] Buffer unscramble_blocks(BlockAddress address, ByteSpan blocks) const;
+
+  // These take a block of the pending chunk, and its index there.
+  // Returns the plain contents of a block that nothing but the conversion has written.
+  [[nodiscard]] Buffer restore_pending_block(size_t block_index, ByteSpan stored) const;
+  // Returns those contents if the conversion has skipped the block, and nothing has overwritten it.
+  [[nodiscard]] std::optional<Buffer> restore_skipped_block(size_t block_index, ByteSpan stored) const;
+  [[nodiscard]] uint32_t hash_block(size_t block_index, ByteSpan plain) const;
 
  private:
+  ScramblingProgress progress_;
+  BlockRun pending_chunk_;
   RunList scrambled_runs_;
   std::array<uint8_t, kSectorBytes> pad_{};
 };
@@ -59,9 +70,11 @@ class ScrambledDevices {
 
 // Gives the superblock of an existing store its scrambling key. All its chunks are then plain.
 void start_scrambling(Superblock& superblock);
-// Scrambles the plain chunks in place, and records that in `superblock`. A chunk that cannot be read stays plain.
+// Scrambles the plain chunks in place, and records that in `superblock`. A chunk that cannot be read stays plain, and
+// so do all of them while the pending chunk has skipped blocks.
 Task<Status> scramble_plain_chunks(Device& data_device, Device* log_device, Superblock& superblock);
-// Completes the chunk at which that function was interrupted, if any. Call it before any other read of a chunk.
+// Completes the chunk at which that function was interrupted, if any, except for unreadable blocks. Call it before any
+// other read of a chunk.
 Task<Status> scramble_pending_chunk(Device& data_device, Device* log_device, Superblock& superblock);
 
 }  // namespace fedpool::store

@@ -11,7 +11,7 @@ No block of zeros is written, because that failed for a sparse file on a full fi
 **Cost.** The host can still read tenant data in such a chunk. A start fails while a chunk that it has to write rejects writes.
 
 A third tester showed that one unreadable block in a chunk that a crash had interrupted prevented every start. That chunk cannot stay
-half converted, so such a block is now skipped after seven attempts, and may be corrupt when it returns.
+half converted, so such a block is now skipped after seven attempts. That [lost it](resumed-conversion-loses-unreadable-block.md) at first.
 
 **Tests.** `ScramblingTest.ChunkWithAnUnreadableBlockStaysPlainUntilALaterStart`, `UnreadableBlockOfAnInterruptedChunkCostsOnlyItself`,
 `ConversionWritesNoBlockOfZeros`.

@@ -48,9 +48,16 @@ struct StoredBits {
 struct ScramblingProgress {
   StoredBits<kMaxScramblingChunks> plain_chunks;
   // 1 plus the index of the chunk that may have both plain and scrambled sectors, or 0.
-  uint64_t pending_chunk_number = 0;
+  uint32_t pending_chunk_number = 0;
+  // 1 if a start has skipped unreadable blocks of that chunk. The store may have overwritten any block of it since.
+  uint32_t has_skipped_blocks = 0;
   // The lowest bit of each plain sector of that chunk. Scrambling inverts it in each sector that it changes.
   StoredBits<kScramblingChunkBlocks * kBlockBytes / kSectorBytes> first_bits;
+  // Element i is the XOR of the hashes of the plain blocks whose index in that chunk is i modulo the size. With
+  // has_skipped_blocks, it is the hash of the skipped one among them, if any.
+  std::array<uint32_t, 16> block_hashes{};
+
+  [[nodiscard]] size_t get_hash_index(size_t block_index) const { return block_index % block_hashes.size(); }
 };
 
 // The root of the on-disk state. It lies within one sector, so a write of it cannot be torn.

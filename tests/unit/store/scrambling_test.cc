@@ -99,6 +99,35 @@ class ScramblingTest : public testing::Test, protected StoreHarness {
     return !tasks.is_empty();
   }
 
+  // Leaves every other sector of that chunk scrambled, and returns the chunk.
+  BlockRun interrupt_second_chunk() {
+    convert_to_format_5();
+    const BlockRun chunk = get_superblock().compute_geometry().list_scrambling_chunks().at(1);
+    const DiskImage image = device.get_image();
+    const DiskImage log_image = log_device->get_image();
+    for (uint64_t write_index = 0; get_superblock().scrambling_progress.pending_chunk_number != 2; ++write_index) {
+      device.restore_image(image);
+      log_device->restore_image(log_image);
+      if (!start_until_write(write_index)) ADD_FAILURE() << "no write has interrupted the chunk";
+      crash();
+      if (HasFailure()) return chunk;
+    }
+    Buffer plain = Buffer::allocate(to_byte_count(chunk.block_count));
+    image.read_bytes(to_byte_count(chunk.address), plain);
+    Buffer torn = BlockScrambler(get_superblock()).scramble_blocks(chunk.address, plain);
+    for (size_t offset = 0; offset < torn.size(); offset += 2 * kSectorBytes) {
+      std::ranges::copy(plain.get_slice(offset, kSectorBytes), torn.data() + offset);
+    }
+    EXPECT_OK(simulation.run_task(write_durably(device, chunk.address, torn)));
+    return chunk;
+  }
+
+  void overwrite_all_blocks() {
+    for (uint64_t index = 0; index < versions_.size(); ++index) {
+      ASSERT_OK(write(make_write({index, index + 1}, versions_[index] = {kEpoch, 1000 + index})));
+    }
+  }
+
   // From the write after `write_index` on, the writes of `failing_device` fail but stay readable.
   bool fail_start(uint64_t write_index, simulation::SimulatedDevice& failing_device) {
     const bool is_interrupted = start_until_write(write_index);
@@ -164,16 +193,7 @@ TEST_F(ScramblingTest, ChunkWithAnUnreadableBlockStaysPlainUntilALaterStart) {
 }
 
 TEST_F(ScramblingTest, UnreadableBlockOfAnInterruptedChunkCostsOnlyItself) {
-  ASSERT_NO_FATAL_FAILURE(convert_to_format_5());
-  const BlockRun chunk = get_superblock().compute_geometry().list_scrambling_chunks().at(1);
-  const DiskImage image = device.get_image();
-  const DiskImage log_image = log_device->get_image();
-  for (uint64_t write_index = 0; get_superblock().scrambling_progress.pending_chunk_number != 2; ++write_index) {
-    device.restore_image(image);
-    log_device->restore_image(log_image);
-    ASSERT_TRUE(start_until_write(write_index));
-    crash();
-  }
+  const BlockRun chunk = interrupt_second_chunk();
   faults.unreadable_addresses = {chunk.address + 7};
   ASSERT_OK(open());
   uint64_t failure_count = 0;
@@ -181,6 +201,37 @@ TEST_F(ScramblingTest, UnreadableBlockOfAnInterruptedChunkCostsOnlyItself) {
     failure_count += read({index, index + 1}).ok() ? 0 : 1;
   }
   EXPECT_EQ(failure_count, 1);
+}
+
+TEST_F(ScramblingTest, UnreadableBlocksOfAnInterruptedChunkAreIntactWhenTheyReturn) {
+  const BlockRun chunk = interrupt_second_chunk();
+  for (const uint64_t block_count : {16, 3}) {
+    for (uint64_t index = 0; index < block_count; ++index)
+      faults.unreadable_addresses.insert(chunk.address + 7 + index);
+    ASSERT_OK(open());
+    faults.unreadable_addresses.clear();
+    expect_all_blocks();
+    crash();
+  }
+  check_each_interruption([&](uint64_t write_index) { return start_until_write(write_index); });
+}
+
+TEST_F(ScramblingTest, OverwrittenBlockOfAnInterruptedChunkIsNotConvertedAgain) {
+  faults.unreadable_addresses = {interrupt_second_chunk().address + 7};
+  ASSERT_OK(open());
+  ASSERT_NO_FATAL_FAILURE(overwrite_all_blocks());
+  ASSERT_THAT(faults.unreadable_addresses, testing::IsEmpty());
+  expect_all_blocks();
+  crash();
+  expect_whole_and_scrambled();
+}
+
+TEST_F(ScramblingTest, InterruptedChunkWaitsForUnreadableBlocksThatShareAHash) {
+  const BlockRun chunk = interrupt_second_chunk();
+  faults.unreadable_addresses = {chunk.address + 7, chunk.address + 23};
+  EXPECT_THAT(open(), simulation::has_error(absl::StatusCode::kDataLoss, "interrupted conversion"));
+  faults.unreadable_addresses.clear();
+  expect_whole_and_scrambled();
 }
 
 TEST_F(ScramblingTest, ConversionSurvivesPowerLossesAtEveryWrite) {

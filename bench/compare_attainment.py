@@ -1,7 +1,7 @@
 """Run scenarios on real processes against a build and a baseline in turn, and compare their SLO attainment.
 
 Exit with 1 if a run of the build breaks a safety gate, or if its median attainment in a scenario is over 0.02 below the
-baseline's. The host records and the emulated disks are under TMPDIR, which should be on the system disk.
+baseline's. The emulated disks are on tmpfs. The host records are under TMPDIR, which should be on the system disk.
 """
 
 import argparse
@@ -53,15 +53,18 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_scenario(binary: Path, load_generator: Path, scenario: Path, cpus: list[int]) -> dict[str, Any]:
     """Return the report, without the failures that are only missed expectations. A run that aborts scores 0."""
-    with tempfile.TemporaryDirectory(prefix="attainment-") as name:
-        directory = Path(name)
+    with (
+        tempfile.TemporaryDirectory(prefix="attainment-") as name,
+        tempfile.TemporaryDirectory(prefix="attainment-", dir="/dev/shm") as memory_name,
+    ):
+        directory, output_directory = Path(name), Path(memory_name) / "run"
         shutil.copy(binary, directory / "fedpool")
         shutil.copy(load_generator, directory)
         (directory / "scenario.json").write_text(json.dumps(json.loads(scenario.read_text()) | {"expect": {}}))
         command = ["taskset", "--cpu-list", ",".join(map(str, cpus)), sys.executable, f"{ROOT}/tools/run_scenario.py"]
-        command += [f"{name}/fedpool", f"{name}/scenario.json", "--output-directory", f"{name}/run"]
+        command += [f"{name}/fedpool", f"{name}/scenario.json", "--output-directory", str(output_directory)]
         result = subprocess.run(command, env=os.environ | {"TMPDIR": name}, text=True, capture_output=True, check=False)
-        report_path = directory / "run/report.json"
+        report_path = output_directory / "report.json"
         if not report_path.exists():
             return {"attainment": 0, "failures": result.stderr.splitlines()[-1:] or [f"exit {result.returncode}"]}
         return dict(json.loads(report_path.read_text()))

@@ -40,27 +40,14 @@ class PoolQueue {
     queued_flow_count_ -= --flows_.at(entry.volume_id).request_count == 0;
   }
 
-  // Charges a request that is not added, unless its volume has one queued or exceeds an equal part of a rate.
-  // `rate_time` is how long the request takes at that whole rate.
-  bool try_charge_light_volume(VolumeId volume_id, Duration rate_time, TimePoint now) {
-    Flow& flow = flows_[volume_id];
-    const Duration part_time = rate_time * std::ssize(flows_);
-    if (flow.request_count > 0 || flow.refill_time > now + kLightBurstCount * part_time) return false;
-    flow.refill_time = std::max(flow.refill_time, now) + part_time;
-    return true;
-  }
-
   [[nodiscard]] size_t get_request_count() const { return request_count_; }
   [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] Duration get_service_time() const { return service_time_; }
 
  private:
-  static constexpr int kLightBurstCount = 4;
-
   struct Flow {
     size_t request_count = 0;
     Duration finish_tag{};
-    TimePoint refill_time{};  // Of its token bucket for try_charge_light_volume().
   };
 
   size_t request_count_ = 0;

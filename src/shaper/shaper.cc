@@ -9,6 +9,7 @@
 #include "base/token_bucket.h"
 #include "runtime/condition.h"
 #include "shaper/pool_queue.h"
+#include "shaper/volume_loads.h"
 #include "shaper/write_cost.h"
 #include "store/io_cost.h"
 
@@ -49,6 +50,8 @@ constexpr double kMaxBorrowingQueueFraction = 0.25;
 constexpr double kBackgroundFloor = 0.02;
 // A tenant request that has waited this long in a lower tier may use its pool's grant.
 constexpr Duration kOverdueTime = 1s;
+// By how many requests a light volume may advance in the fair queue.
+constexpr size_t kMaxVolumeScanCount = 64;
 constexpr int kUrgentRepairWeight = 8;
 constexpr uint64_t kTurnsPerRelievingRepair = 5;  // The others go to maintenance.
 // The servers of one host share its processors. Above this scheduling delay, repair gets a fraction of the device time.
@@ -71,6 +74,7 @@ struct Pool {
   PoolShare share{.p99 = kDefaultP99};
   TokenBucket grant_bucket;
   std::array<PoolQueue, kTierCount> queues;
+  VolumeLoads volume_loads;
   PoolCounters counters;
 };
 
@@ -103,7 +107,8 @@ struct QueuedRequest : TimerSetHook {
   TimePoint arrival_time;
   Duration service_time;
   uint64_t write_bytes;  // 0 for a read.
-  Pool* granted_pool;    // Null for background work, and for a pool without granted IOPS.
+  VolumeId volume_id;
+  Pool* granted_pool;  // Null for background work, and for a pool without granted IOPS.
   Condition dispatched;
   Permit permit;
 };
@@ -166,7 +171,9 @@ class DeadlineShaper final : public Shaper {
       relieving_repair_count_ -= relieves_standby;
     };
     Pool* granted_pool = is_tenant_class(request.io_class) && pool->share.iops > 0 ? pool.get() : nullptr;
-    QueuedRequest queued{{}, tag, now, service_time, write_bytes, granted_pool, Condition(scheduler_), {}};
+    if (tier <= kAboveGrant) pool->volume_loads.add_request(request.volume_id, units, now);
+    QueuedRequest queued{
+        {}, tag, now, service_time, write_bytes, request.volume_id, granted_pool, Condition(scheduler_), {}};
     tier_queue.requests.insert(queued);
     dispatch_timer_.post();
     co_await queued.dispatched.wait();
@@ -257,18 +264,10 @@ class DeadlineShaper final : public Shaper {
     }
     // Borrowed requests delay other pools, and the spare IOPS do not exist if requests cost more than they are charged.
     const bool may_borrow = pool.queues[kGranted].get_service_time() <= pool.share.p99 * kMaxBorrowingQueueFraction;
-    // A pool with a backlog above its grant would take the spare IOPS that the others need for their random peaks. Its
-    // light volumes have priority for the grant, also over the overdue requests.
-    if (PoolQueue& backlog = pool.queues[kAboveGrant]; backlog.get_request_count() > 0) {
-      const bool is_light =
-          may_borrow && pool.share.iops > 0 &&
-          backlog.try_charge_light_volume(request.volume_id, from_seconds(units / pool.share.iops), now);
-      return pool.grant_bucket.try_consume(units, now, is_light ? kGrantBurstUnits + get_burst_units(pool) : 0)
-                 ? kGranted
-                 : kAboveGrant;
-    }
+    // A pool with a backlog above its grant would take the spare IOPS that the others need for their random peaks.
+    const bool has_backlog = pool.queues[kAboveGrant].get_request_count() > 0;
     if (pool.grant_bucket.try_consume(units, now)) return kGranted;
-    return may_borrow && spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
+    return may_borrow && !has_backlog && spare_bucket_.try_consume(units, now) ? kGranted : kAboveGrant;
   }
 
   [[nodiscard]] bool is_saturated() const {
@@ -380,6 +379,27 @@ class DeadlineShaper final : public Shaper {
     return first_tier;
   }
 
+  // Gives the turn of `first` to the volume in its pool's backlog that has the lowest load, if that is less than half.
+  // By its tags, each request of a light volume's burst would wait for a round of all volumes, and for the granted
+  // tier.
+  void maybe_advance_light_volume(QueuedRequest& first) {
+    const Pool* pool = first.granted_pool;
+    if (pool == nullptr || pool->volume_loads.get_volume_count() < 2) return;
+    double max_io_units = pool->volume_loads.get_io_units(first.volume_id) / 2;
+    QueuedRequest* selected = nullptr;
+    for (size_t scan_count = 0; QueuedRequest & request : tiers_[kAboveGrant].requests) {
+      if (++scan_count > kMaxVolumeScanCount) break;
+      if (request.granted_pool != pool) continue;
+      if (const double io_units = pool->volume_loads.get_io_units(request.volume_id); io_units < max_io_units) {
+        selected = &request;
+        max_io_units = io_units;
+      }
+    }
+    if (selected == nullptr) return;
+    std::swap(first.tag, selected->tag);
+    first.swap_nodes(*selected);
+  }
+
   void dispatch_requests() {
     const TimePoint now = scheduler_.get_time();
     for (const Tier tier : {kAboveGrant, kBestEffort}) promote_overdue_requests(tier, now);
@@ -389,6 +409,7 @@ class DeadlineShaper final : public Shaper {
         return;
       }
       if (tier >= kRepair) last_idle_dispatch_time_ = now;
+      if (tier <= kAboveGrant) maybe_advance_light_volume(*tiers_[tier].requests.begin());
       dispatch_first_request(select_tier(tier, now), now);
       // The store asks for one permit at a time. A lower tier must not overtake its next request, because a repair adds
       // write-backs, and a store that falls behind with them delays the tenants.

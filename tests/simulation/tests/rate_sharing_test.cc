@@ -71,6 +71,7 @@ class RateSharing : public testing::Test {
 struct OverloadCase {
   size_t gateway_count;
   bool has_manager;
+  uint64_t seed = 1;
 };
 
 // 12 volumes of a pool of 100 IOPS together want 960 writes a second. The four disks can store 400.
@@ -79,8 +80,7 @@ class OverloadedPool : public RateSharing, public testing::WithParamInterface<Ov
   static constexpr size_t kBusyVolumeCount = 12;
 
   void SetUp() override {
-    // Without a manager, the quiet volume misses its p99 with some seeds. The README lists this known issue.
-    if (!GetParam().has_manager) seed = 2;
+    seed = GetParam().seed;
     start_cluster(GetParam().gateway_count + 1, 300);
     tenant_id = create_pool({.name = "tenant", .iops = 100, .p99 = 100ms, .write_percent = 100});
     bystander_id = create_pool({.name = "bystander", .iops = 100, .p99 = 100ms, .write_percent = 100});
@@ -117,6 +117,9 @@ class OverloadedPool : public RateSharing, public testing::WithParamInterface<Ov
 };
 INSTANTIATE_TEST_SUITE_P(Gateways, OverloadedPool,
                          testing::Values(OverloadCase{1, true}, OverloadCase{12, true}, OverloadCase{12, false}));
+INSTANTIATE_TEST_SUITE_P(Seeds, OverloadedPool,
+                         testing::Values(OverloadCase{12, false, 2}, OverloadCase{12, false, 4},
+                                         OverloadCase{12, false, 10}, OverloadCase{12, false, 12}));
 
 TEST_P(OverloadedPool, BystanderKeepsItsP99) {
   const size_t gateway_index = GetParam().gateway_count;

@@ -21,6 +21,8 @@ constexpr Duration kReservationDuration = 6s;
 // Much shorter, so that the directory exists before the reservations of the other servers end.
 constexpr Duration kMaxCreationDelay = 2s;
 constexpr Duration kOrphanCheckInterval = 20s;
+// An old disk keeps its verdict until its replica has recovered or is dismissed, which may take several probes.
+constexpr Duration kRecoveringOrphanCheckInterval = 2s;
 constexpr Duration kRebuildCheckInterval = 1s;
 constexpr size_t kReservedPeerCount = 8;
 // Leaves room for deletions and for the voters' other metadata.
@@ -142,7 +144,7 @@ class DirectoryReplica final : public consensus::StateMachine {
   // Former voters that all missed their dismissal may know only each other, or belong to a replaced generation.
   Task<> discard_if_orphaned(Runtime& runtime) {
     while (true) {
-      co_await sleep_for(runtime, kOrphanCheckInterval);
+      co_await sleep_for(runtime, group_.is_recovering() ? kRecoveringOrphanCheckInterval : kOrphanCheckInterval);
       const proto::ClusterRecord& record = membership_.get_cluster_record();
       if (record.cluster_id() <= to_number(group_.get_id()) && group_.get_id() < get_directory_group_id(record)) {
         group_.discard_replica(true);

@@ -1,5 +1,7 @@
 // Neither outdated shared memory nor a later confirmation lets an old disk pass as current.
 
+#include <ranges>
+
 #include "base/disk_evidence.h"
 #include "simulation/tests/pool_test_support.h"
 
@@ -63,6 +65,28 @@ TEST_F(OldDiskVerdict, OutlastsARebootWhileTheDirectoryRecovers) {
   reboot_voter_with_old_disk();
   EXPECT_TRUE(start_voter().is_rolled_back());
   EXPECT_THAT(voter_->get_instance()->confirm_disk(), has_error(absl::StatusCode::kFailedPrecondition));
+}
+
+TEST_F(OldDiskVerdict, EndsSoonAfterTheDirectoryHasLeftEveryDiskThatTheCopyKnows) {
+  const DiskImage image = voter_->get_device().get_image();
+  for (int index = 0; index < 6; ++index) cluster_.add_server(fmt::format("added{}", index));
+  cluster_.advance_time(5s);
+  ASSERT_OK(set_drain(cluster_, *voter_));
+  cluster_.advance_time(30s);
+  voter_->crash(CrashKind::kPowerLoss);
+  for (SimulatedServer& server : cluster_.get_servers() | std::views::take(3)) {
+    if (&server == voter_) continue;
+    server.crash(CrashKind::kPowerLoss);
+    server.get_device().restore_image({});
+    server.start();
+    cluster_.advance_time(10s);
+  }
+  voter_->get_device().restore_image(image);
+  ASSERT_TRUE(start_voter().is_rolled_back());
+  cluster_.advance_time(10s);
+  voter_->crash(CrashKind::kPowerLoss);
+  EXPECT_FALSE(start_voter().is_rolled_back());
+  EXPECT_OK(voter_->get_instance()->confirm_disk());
 }
 
 TEST_F(OldDiskVerdict, NoLaterConfirmationCoversAnIncarnationBeforeTheRollback) {

@@ -32,6 +32,7 @@ namespace {
 using Mailbox = ThreadMailbox<std::variant<nbd::TransferredConnection, vhost::SocketEvent>>;
 
 constexpr Duration kShutdownTimeout = 5s;
+constexpr unsigned kMaxDefaultThreadCount = 16;
 
 Task<Status> serve_http(Session session, const traffic::GatewayStages& stages) {
   membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
@@ -193,7 +194,7 @@ Result<std::future<Status>> start_vhost_listeners(const Arguments& arguments, Vo
   return thread;
 }
 
-Task<Status> serve_volumes(Session session) {
+Task<Status> serve_volumes(size_t pool_thread_count, Session session) {
   const Arguments& arguments = session.arguments;
   if (arguments.contains("--remove-servers-after") && session.secret.get_subject())
     co_return absl::InvalidArgumentError(
@@ -205,7 +206,7 @@ Task<Status> serve_volumes(Session session) {
   std::vector<Mailbox> mailboxes(arguments.get_number("--threads"));         // The last is this thread's.
   if (!std::ranges::all_of(mailboxes, &Mailbox::is_open))
     co_return absl::ErrnoToStatus(errno, "cannot create an eventfd");
-  VolumeRouter router(mailboxes.size());
+  VolumeRouter router(mailboxes.size(), pool_thread_count);
   const Result<GatewayIdentity> identity =
       load_gateway_identity(get_state_directory(arguments), session.endpoint.get_local_name());
   if (!identity.ok()) {
@@ -284,13 +285,17 @@ Status run_gateway(const Arguments& given_arguments) {
   if (arguments.contains("--pool-group-prefix") && !arguments.contains("--nbd-socket-dir")) {
     return absl::InvalidArgumentError("--pool-group-prefix requires --nbd-socket-dir");
   }
-  const unsigned default_thread_count = std::min(std::thread::hardware_concurrency() / 4, 4U);
-  arguments.set_default("--threads", {.number = std::max(default_thread_count, 1U)});
+  const unsigned core_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);
+  const size_t pool_thread_count =
+      arguments.contains("--threads") ? arguments.get_number("--threads") : std::max(core_count / 4, 1U);
+  // Pools that share a thread are late together (journal/threads-per-pool.md).
+  arguments.set_default("--threads", {.number = core_count});
   // A fourth takes another core and gains nothing (journal/threads-per-volume.md).
-  arguments.set_default("--io-threads", {.number = std::min(default_thread_count, 3U)});
+  arguments.set_default("--io-threads", {.number = std::min(core_count / 4, 3U)});
   arguments.set_default("--name", {.text = get_host_name()});
   rpc::KnownServers known_servers;
-  return run_session(arguments, serve_volumes, make_gateway_identity(arguments), &known_servers);
+  return run_session(arguments, std::bind_front(serve_volumes, pool_thread_count), make_gateway_identity(arguments),
+                     &known_servers);
 }
 
 }  // namespace
@@ -354,7 +359,8 @@ Command make_gateway_run_command() {
                     "~/.cache/fedpool, or /var/cache/fedpool for the service]"},
            {.name = "--threads",
             .type = ValueType::kCount,
-            .help = "Threads for block I/O; each volume is served by one [default: a quarter of the cores, 1 to 4]",
+            .help = "Threads for block I/O; each volume is served by one [default: one per core, up to 16, of which a "
+                    "pool uses a quarter]",
             .max_count = 256},
            {.name = "--io-threads",
             .type = ValueType::kCount,

@@ -48,7 +48,7 @@ Task<> SlotCounter::count_changes() {
       const Result<uint64_t> data_bytes = co_await store_.count_data_bytes({grant_id_, volume_id}, slots);
       Result<uint64_t> index_charge = 0;
       // A manager of release 0.5.0 would count the charge toward the snapshot limit.
-      if (endpoint_.is_version_gate_open())
+      if (endpoint_.is_version_gate_open() && !count->second.is_cleaned)
         index_charge = co_await store_.count_index_charge({grant_id_, volume_id}, slots);
       if (data_bytes.ok() && index_charge.ok()) set_count(count->second, *data_bytes, *index_charge);
     }
@@ -74,7 +74,11 @@ void SlotCounter::apply_volumes() {
     }
   }
   for (const auto& [volume_id, slot_blocks] : volumes_->slot_blocks) {
-    if (std::exchange(counts_[volume_id].slot_blocks, slot_blocks) != slot_blocks) changed_ids_.insert(volume_id);
+    Count& count = counts_[volume_id];
+    const bool is_cleaned = volumes_->cleaned_ids.contains(volume_id);
+    if (count.slot_blocks != slot_blocks || count.is_cleaned != is_cleaned) changed_ids_.insert(volume_id);
+    count.slot_blocks = slot_blocks;
+    count.is_cleaned = is_cleaned;
   }
 }
 

@@ -46,6 +46,7 @@ class SlotCounter {
     uint64_t slot_blocks = 0;
     uint64_t byte_count = 0;
     uint64_t index_bytes = 0;
+    bool is_cleaned = false;  // The slots have only the holes of a cleanup, which need no allowance.
   };
 
   void maybe_start_counting();

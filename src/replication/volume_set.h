@@ -15,6 +15,7 @@ struct VolumeSet {
   absl::btree_set<VolumeId> live_ids;
   VolumeId next_id{};
   absl::btree_map<VolumeId, uint64_t> slot_blocks;  // Of those that have ever had a snapshot.
+  absl::btree_set<VolumeId> cleaned_ids;            // Those of them that have no snapshot and need no cleanup.
   absl::btree_map<VolumeId, std::string> holders;   // Of the exclusive ones. See proto::ExclusiveState.
   absl::btree_map<VolumeId, proto::HolderIdentity> holder_identities;
   absl::btree_set<VolumeId> retained_ids;  // See proto::VolumeRetention.

@@ -234,14 +234,8 @@ def test_limit_expires_only_expendable_snapshots_and_then_refuses(cluster: Local
 
     for name in ("second", "expendable", "first"):
         cluster.cli.run("snapshot", "delete", f"db/disk@{name}")
-
-    def is_space_released() -> bool:
-        snapshots = cluster.cli.get_pool("db")["snapshots"]
-        # It must be 0. A known issue in README.md leaves about 400 KiB granted.
-        is_allowance_returned = snapshots.pop("granted_bytes") < 2 * MIB
-        return is_allowance_returned and snapshots == {"count": 0, "used_bytes": 0, "limit_bytes": 20 * MIB}
-
-    wait_until(is_space_released, "the release of the space")
+    expected = {"count": 0, "used_bytes": 0, "granted_bytes": 0, "limit_bytes": 20 * MIB}
+    wait_until(lambda: cluster.cli.get_pool("db")["snapshots"] == expected, "the release of the space")
 
 
 class OrderedWriter:

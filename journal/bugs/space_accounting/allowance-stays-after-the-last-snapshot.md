@@ -1,9 +1,9 @@
-# An allowance stays after the last snapshot is deleted (open)
+# An allowance stayed after the last snapshot was deleted
 
-- **Found by:** `test_limit_expires_only_expendable_snapshots_and_then_refuses`, in 6 of 6 runs of its whole file, and
-  in 2 of about 16 runs alone.
-- **Symptom:** A pool without snapshots reports 0 bytes used, but 417,792 bytes granted for them.
-- **Cause:** Not confirmed. Since 45553417, `SlotCounter` also charges extents of zeros once the version gate is open.
-  The cleanup probably leaves some, or the last count precedes their removal.
-- **Fix:** None yet. `choose_allowance()` could count only data in a shard without snapshots.
-- **Test:** That test now accepts less than 2 MiB granted. The fix must restore its comparison with 0.
+- **Found by:** `test_limit_expires_only_expendable_snapshots_and_then_refuses`, which was loosened for it at first.
+- **Symptom:** A pool without snapshots reported 0 bytes used, but 417,792 bytes granted for them.
+- **Cause:** A cleanup clears a slot with an extent of zeros, which stays. Since 45553417, `SlotCounter` charged its index leaf.
+- **Fix:** A member charges no index for a volume that has no snapshot and needs no cleanup. Until then the charge stays, so a
+  deletion does not hide entries of zeros that still fill the index.
+- **Cost:** About one leaf per slot that was used is charged to nobody.
+- **Tests:** That test requires 0 again; `SnapshotSpace.IsReturnedWholeAfterTheLastCleanup`.

@@ -33,6 +33,9 @@ void add_addresses(std::vector<Address>& addresses,
 void add_volume(replication::VolumeSet& volumes, const proto::VolumeLayout& volume) {
   volumes.live_ids.insert(VolumeId{volume.volume_id()});
   if (volume.slot_blocks() != 0) volumes.slot_blocks[VolumeId{volume.volume_id()}] = volume.slot_blocks();
+  volumes.cleaned_ids.erase(VolumeId{volume.volume_id()});
+  if (volume.slot_blocks() != 0 && volume.snapshots().empty() && volume.cleaned_revision() >= volume.removal_revision())
+    volumes.cleaned_ids.insert(VolumeId{volume.volume_id()});
   volumes.holders.erase(VolumeId{volume.volume_id()});
   if (volume.has_exclusive()) volumes.holders[VolumeId{volume.volume_id()}] = volume.exclusive().holder();
   volumes.holder_identities.erase(VolumeId{volume.volume_id()});
@@ -227,6 +230,7 @@ void PoolMember::apply_catalog_changes(proto::PoolLayout changes, std::span<cons
     uncount_objects(VolumeId{volume_id});
     volumes_->live_ids.erase(VolumeId{volume_id});
     volumes_->slot_blocks.erase(VolumeId{volume_id});
+    volumes_->cleaned_ids.erase(VolumeId{volume_id});
     volumes_->holders.erase(VolumeId{volume_id});
     volumes_->holder_identities.erase(VolumeId{volume_id});
     volumes_->rollbacks.erase(VolumeId{volume_id});

@@ -136,6 +136,15 @@ TEST_F(SnapshotSpace, FollowsUseAndIsReturned) {
       cluster.wait_until([&] { return cluster.get_pool_status(pool_id).granted_bytes() == 3 * kPoolBytes; }, 5s));
 }
 
+TEST_F(SnapshotSpace, IsReturnedWholeAfterTheLastCleanup) {
+  ASSERT_OK(run_rounds(2));
+  for (const int number : {1, 0}) ASSERT_OK(cluster.run_task(admin.delete_snapshot(get_name(number))));
+  cluster.advance_time(1min);
+  EXPECT_EQ(cluster.get_pool_status(pool_id).snapshot_granted_bytes(), 0);
+  EXPECT_OK(run_rounds(1));
+  EXPECT_EQ(get_max_excess_bytes(), 0);
+}
+
 TEST_F(SnapshotSpace, RunsOutOnlyForWritesToVolumesWithSnapshots) {
   EXPECT_THAT(run_rounds(12), has_error(StatusCode::kResourceExhausted, "snapshots of shard"));
   EXPECT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "get no more snapshot space", 1s));

@@ -22,7 +22,8 @@ StripedSnapshot::StripedSnapshot(std::shared_ptr<StripedVolume> volume, const pr
   for (const proto::VolumeSnapshot& snapshot : layout.snapshots()) {
     if (snapshot.state() != proto::VolumeSnapshot::READY || snapshot.snapshot_id() > snapshot_id) continue;
     sizes_[snapshot.snapshot_id()] = snapshot.size_bytes();
-    if (snapshot.snapshot_id() < snapshot_id) earlier_snapshots_.push_back({snapshot.snapshot_id(), snapshot.name()});
+    if (snapshot.snapshot_id() < snapshot_id && !snapshot.is_damaged())
+      earlier_snapshots_.push_back({snapshot.snapshot_id(), snapshot.name()});
   }
 }
 

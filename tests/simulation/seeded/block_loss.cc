@@ -135,9 +135,9 @@ std::vector<const SimulatedServer*> list_servers_with_lost_block(RunContext& con
 }
 
 NewestCopy read_newest_copy(RunContext& context, const SimulatedGateway& gateway,
-                            const CopyCountMonitor::BlockAddress& address) {
+                            const CopyCountMonitor::BlockAddress& address, Version first_skipped) {
   NewestCopy newest;
-  for (const BlockCopy& copy : read_reachable_copies(context, gateway, address, kMaxVersion)) {
+  for (const BlockCopy& copy : read_reachable_copies(context, gateway, address, first_skipped)) {
     if (copy.extent.version > newest.extent.version ||
         (copy.extent.version == newest.extent.version && !copy.data.empty()))
       newest = {copy.extent, copy.data};

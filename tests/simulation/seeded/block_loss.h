@@ -20,8 +20,8 @@ struct NewestCopy {
   Buffer data;  // Empty unless a copy is intact.
 };
 
-// Returns the highest version of a block in the reachable stores.
+// Returns the highest version of a block below `first_skipped` in the reachable stores.
 NewestCopy read_newest_copy(RunContext& context, const SimulatedGateway& gateway,
-                            const CopyCountMonitor::BlockAddress& address);
+                            const CopyCountMonitor::BlockAddress& address, Version first_skipped = kMaxVersion);
 
 }  // namespace fedpool::simulation

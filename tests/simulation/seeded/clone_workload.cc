@@ -106,6 +106,13 @@ std::vector<const CloneWorkload::Clone*> CloneWorkload::list_inheriting_clones(c
   return clones;
 }
 
+bool CloneWorkload::must_serve_source_block(SimulatedGateway& gateway, const CheckedVolume& volume,
+                                            uint64_t block) const {
+  const auto clone = std::ranges::find(clones_, &volume, &Clone::volume);
+  return clone == clones_.end() || block >= clone->source->get_block_count() ||
+         must_serve_snapshot_block(context_, gateway, *clone->source, clone->snapshot_name.snapshot_name, block);
+}
+
 bool CloneWorkload::may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block,
                                     TimePoint time) const {
   return std::ranges::any_of(list_inheriting_clones(volume, block, time), [&](const Clone* clone) {

@@ -16,6 +16,9 @@ class CloneWorkload {
 
   // The gateway may then run the flattening.
   void attach_clones(SimulatedGateway& gateway);
+  // Whether `gateway` must be able to read `block` of the source of `volume`. True if it has no such source.
+  [[nodiscard]] bool must_serve_source_block(SimulatedGateway& gateway, const CheckedVolume& volume,
+                                             uint64_t block) const;
   // These two concern `block` as `volume` had it at `time`, and are false if that was not inherited.
   // Whether a read may need a shard of a source that `gateway` need not be able to read.
   [[nodiscard]] bool may_lack_source(SimulatedGateway& gateway, const CheckedVolume& volume, uint64_t block,

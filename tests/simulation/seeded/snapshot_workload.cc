@@ -217,12 +217,6 @@ Task<Status> SnapshotWorkload::query_changes(client::Snapshot& snapshot, const T
   };
   if (!extents.ok() && context_.clones != nullptr && context_.clones->may_have_deleted(base.name))
     co_return absl::OkStatus();
-  const auto is_base_given_up = [&](uint64_t block) {
-    return is_snapshot_block_given_up(context_, target.workload->get_volume(), base.name, block);
-  };
-  if (absl::IsNotFound(extents.status()) &&
-      std::ranges::any_of(std::views::iota(blocks.begin, blocks.end), is_base_given_up))
-    co_return absl::OkStatus();
   if (!extents.ok()) co_return std::ranges::any_of(targets_, is_deleted_base) ? absl::OkStatus() : extents.status();
   FEDPOOL_COVER("snapshot.changes_listed");
   for (const client::ChangeExtent& extent : *extents) {
@@ -288,6 +282,7 @@ Task<Status> SnapshotWorkload::open_and_read(SimulatedGateway& gateway, const Ta
 }
 
 // As for a live block, but for each address that the read needs: the control block, and the snapshot's contents.
+// Where the disks show that a clone's snapshot has inherited the block, those lie in its source.
 bool must_serve_snapshot_block(RunContext& context, SimulatedGateway& gateway, const CheckedVolume& volume,
                                const std::string& snapshot_name, uint64_t block) {
   const PoolId pool_id = volume.get_pool_id();
@@ -305,14 +300,21 @@ bool must_serve_snapshot_block(RunContext& context, SimulatedGateway& gateway, c
   if (record == layout.snapshots().end() || !control.ok()) return true;
   const std::span<const replication::Cut> cuts = control->list_read_cuts(record->snapshot_id());
   const uint64_t live_index = volume.map_block(block).blocks.begin;
+  using enum replication::EntryKind;
+  const auto read_kind = [&](Version first_skipped) {
+    return replication::get_entry_kind(read_newest_copy(context, gateway, address, first_skipped).extent);
+  };
+  const auto must_serve_source = [&] {
+    return context.clones == nullptr || context.clones->must_serve_source_block(gateway, volume, block);
+  };
   for (const replication::Cut& cut : cuts) {
     address.block = cut.slot * control->get_slot_blocks() + live_index;
-    const NewestCopy entry = read_newest_copy(context, gateway, address);
-    if (replication::get_entry_kind(entry.extent) != replication::EntryKind::kHole)
-      return must_serve_address(kMaxVersion);
+    if (const replication::EntryKind kind = read_kind(kMaxVersion); kind != kHole)
+      return must_serve_address(kMaxVersion) && (kind != kInherited || must_serve_source());
   }
   address.block = live_index;
-  return cuts.empty() || must_serve_address(cuts.front().version);
+  return cuts.empty() || (must_serve_address(cuts.front().version) &&
+                          (read_kind(cuts.front().version) != kHole || must_serve_source()));
 }
 
 void SnapshotWorkload::check_required_read(SimulatedGateway& gateway, CheckedVolume& volume, uint64_t block) {
@@ -325,7 +327,6 @@ void SnapshotWorkload::check_required_read(SimulatedGateway& gateway, CheckedVol
   const Status status = context_.cluster.run_task(open_and_read(gateway, target, {block, block + 1}));
   FEDPOOL_COVER("snapshot.majority_read");
   if (status.ok() || target.may_be_deleted || is_accepted_loss(target, status, {block, block + 1}) ||
-      (context_.clones != nullptr && context_.clones->may_lack_source(gateway, volume, block, target.start_time)) ||
       !must_serve_snapshot_block(context_, gateway, volume, target.name, block))
     return;
   log_cluster_state(context_);

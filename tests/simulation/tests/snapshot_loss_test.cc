@@ -453,6 +453,7 @@ TEST_F(OutdatedSurvivor, ListsNoChangesSinceADamagedSource) {
   ASSERT_OK(create_clone());
   lose_change([&] { fill_volume("disk", 2); });
   ASSERT_OK(create_snapshot("later"));
+  EXPECT_THAT(open_snapshot("later")->list_earlier_snapshots(), testing::IsEmpty());
   EXPECT_THAT(cluster.run_task(open_snapshot("later")->get_changes(get_record("base").snapshot_id(), 0, kVolumeBytes)),
               has_error(StatusCode::kNotFound, "a recovery"));
 }

@@ -22,6 +22,4 @@ recovery, and no command could read or free them. The plan marks such a shard, a
 
 **Not covered.** Two recoveries of one group, on two sides that know nothing of each other, leave two rebuilt groups. The higher term wins when they meet.
 
-Returning servers of 0.5.0 do not know the rule, and a recovered cluster whose version gate has opened refuses their links. A model-run tester showed that
-they then serve the outdated pool to a gateway that joins through them, until they are upgraded. This is open; the plan only tells the operator to upgrade them first.
-With a voter of 0.5.0 in the rebuilt group, they can even take it over, probably because that voter gives them its term. That is open too.
+Servers of 0.5.0 do not know the rule, and need [further measures](bugs/mixed_versions/abandoned-servers-of-the-previous-release.md).

@@ -68,6 +68,11 @@ Task<Status> ClusterRecovery::inspect_cluster() {
   FEDPOOL_CO_RETURN_IF_ERROR(records.status());
   ServerList listed_servers;
   std::ranges::transform(*records, std::back_inserter(listed_servers), &proto::ServerRecord::server);
+  outdated_ids_.clear();
+  for (const proto::ServerRecord& record : *records) {
+    if (record.offer().max_protocol_version() < rpc::kGatedProtocolVersion)
+      outdated_ids_.insert(get_server_id(record.server()));
+  }
   co_await inspect_servers(listed_servers);
   if (cluster_record_.cluster_id() == 0) co_return absl::FailedPreconditionError("the cluster is not initialized");
   for (const proto::PoolRef& pool :
@@ -189,6 +194,20 @@ Task<> ClusterRecovery::find_removed_servers() {
   }
 }
 
+// A voter of 0.5.0 would pass the rebuilt term to an abandoned group, which could then replace the rebuilt one.
+Status ClusterRecovery::check_voter_versions(const proto::RecoveryPlan& plan) const {
+  ServerList voters(plan.directory().remaining_voters().begin(), plan.directory().remaining_voters().end());
+  for (const proto::PoolRecovery& pool : plan.pools()) {
+    std::ranges::copy(pool.group().remaining_voters(), std::back_inserter(voters));
+    if (pool.group().action() == GroupRecovery::RECREATE && !pool.holders().empty()) voters.push_back(pool.holders(0));
+  }
+  std::erase_if(voters, [&](const proto::ServerRef& voter) { return !outdated_ids_.contains(get_server_id(voter)); });
+  if (voters.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("a server that the cluster does not know could undo this recovery; upgrade {} first, and plan again",
+                  format_server_names(voters)));
+}
+
 Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id) {
   if (plan_id == 0) co_return absl::InvalidArgumentError("plan_id must not be 0");
   plan_id_ = plan_id;
@@ -202,6 +221,7 @@ Task<Result<proto::RecoveryPlan>> ClusterRecovery::execute_plan(uint64_t plan_id
         format_plan_id(plan_id)));
   };
   FEDPOOL_CO_RETURN_IF_ERROR(check_coverage(*first_plan));
+  FEDPOOL_CO_RETURN_IF_ERROR(check_voter_versions(*first_plan));
   proto::SaveRecoveryPlanRequest scope;
   *scope.mutable_plan() = pool::reduce_to_scope(*confirmed_plan_);
   co_await save_plan(std::move(scope));

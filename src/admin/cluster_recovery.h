@@ -37,6 +37,7 @@ class ClusterRecovery {
   [[nodiscard]] bool is_selected(const proto::PoolRef& pool) const;
 
   Task<> save_plan(proto::SaveRecoveryPlanRequest request);
+  [[nodiscard]] Status check_voter_versions(const proto::RecoveryPlan& plan) const;
   Task<Status> fence_servers(const proto::RecoveryPlan& plan);
   Task<Status> run_step(const proto::RecoveryPlan& plan);
   Task<Status> permit_rebuild(const proto::RecoveryPlan& plan, const proto::GroupRecovery& group);
@@ -59,6 +60,7 @@ class ClusterRecovery {
   proto::ClusterRecord cluster_record_;
   std::multimap<uint64_t, std::pair<proto::ServerRef, proto::GroupReplicaState>> replicas_by_group_;
   std::set<std::pair<ServerId, Address>> asked_servers_;
+  std::set<ServerId> outdated_ids_;  // Of the servers below kGatedProtocolVersion.
 };
 
 // Returns the form that `--confirm` takes.

@@ -272,6 +272,12 @@ ServerList VoterMaintainer::list_silent_servers() const {
 // Whether the server is not a voter and may become one.
 bool VoterMaintainer::is_eligible(const proto::ServerRef& server) const {
   const ServerId server_id = get_server_id(server);
+  // A replica of 0.5.0 would pass the term of a rebuilt group to an abandoned one.
+  if (!node_.get_abandoned_ranges().empty() &&
+      membership_.get_cluster_record().protocol_version() < rpc::kGatedProtocolVersion) {
+    const std::optional<proto::ServerRecord> record = membership_.find_server(server_id);
+    if (!record || record->offer().max_protocol_version() < rpc::kGatedProtocolVersion) return false;
+  }
   // A new disk replaces the server's former identity. Beside it, the next failure of that server would cost two votes.
   for (const proto::ServerRef& voter : node_.get_log().get_config().voters()) {
     // A healthy voter at another address is another host that was given the same name.

@@ -340,7 +340,13 @@ class DirectoryClient::Implementation {
 
   // Succeeds if any location is known afterwards.
   Task<Status> locate_directory() {
-    const auto response = co_await make_fleet_client().get_cluster_record();
+    auto response = co_await make_fleet_client().get_cluster_record();
+    // Servers of 0.5.0 that a recovery has abandoned cannot learn of it, and would serve outdated pools to a gateway.
+    if (!leader_client_ && response.ok() && response->cluster().cluster_id() != 0 &&
+        !endpoint_.is_version_gate_open() && endpoint_.get_known_servers() != nullptr) {
+      co_await make_fleet_client().search_protocol_version(response->cluster().cluster_id());
+      if (endpoint_.is_version_gate_open()) response = co_await make_fleet_client().get_cluster_record();
+    }
     if (response.ok() && response->cluster().cluster_id() != 0) {
       const auto& voters = response->cluster().directory_voters();
       if (const consensus::GroupId group_id = get_directory_group_id(response->cluster()); group_id != group_id_) {

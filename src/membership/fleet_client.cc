@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/names.h"
 #include "base/server_ref.h"
 #include "membership/rack_mirror.h"
@@ -240,6 +242,33 @@ Task<Result<GetClusterRecordRequest::Response>> FleetClient::get_cluster_record(
   }
   if (response.ok()) endpoint_.raise_cluster_protocol_version(response->cluster().protocol_version());
   co_return response;
+}
+
+Task<> FleetClient::search_protocol_version(uint64_t cluster_id) {
+  constexpr size_t kMaxViewCount = 4;
+  constexpr size_t kMaxServerCount = 32;  // Per view.
+  constexpr Duration kTimeout = 500ms;
+  const uint32_t known_version = endpoint_.get_cluster_protocol_version();
+  std::set<Address> asked_addresses;
+  const auto search_view = [&](size_t join_index) -> Task<> {
+    const auto fleet = co_await endpoint_.call(join_addresses_[join_index], GetRacksRequest(), kTimeout);
+    if (!fleet.ok() || fleet->cluster().cluster_id() != cluster_id) co_return;
+    std::vector<std::pair<int64_t, Address>> candidates;  // The servers that are down end each rack's list.
+    for (const GetRacksRequest::Rack& rack : fleet->racks()) {
+      int64_t rank = int64_t{rack.addresses_size()} - rack.summary().down_count();
+      for (const Address& address : rack.addresses()) candidates.emplace_back(rank--, address);
+    }
+    std::ranges::sort(candidates);
+    candidates.resize(std::min(candidates.size(), kMaxServerCount));
+    co_await run_in_parallel(runtime_, candidates.size(), kMaxServerCount, [&](size_t index) -> Task<> {
+      if (!asked_addresses.insert(candidates[index].second).second) co_return;
+      const auto response = co_await endpoint_.call(candidates[index].second, GetClusterRecordRequest(), kTimeout);
+      if (response.ok() && response->cluster().cluster_id() == cluster_id)
+        endpoint_.raise_cluster_protocol_version(response->cluster().protocol_version());
+    });
+  };
+  co_await run_in_parallel(runtime_, std::min(join_addresses_.size(), kMaxViewCount), kMaxViewCount, search_view);
+  if (endpoint_.get_cluster_protocol_version() > known_version) endpoint_.review_links();
 }
 
 Task<Result<std::vector<ServerRecord>>> FleetClient::list_servers(bool includes_replaced) {

@@ -24,6 +24,9 @@ class FleetClient {
 
   // The cluster_id is zero if no join address that answers knows of an initialized cluster.
   Task<Result<proto::GetClusterRecordRequest::Response>> get_cluster_record();
+  // Asks further servers for the cluster's protocol version, first those that a join address believes to be down. If
+  // one has a higher version, the endpoint continues with that server, and closes its links to the older ones.
+  Task<> search_protocol_version(uint64_t cluster_id);
   // Returns the servers of select_newest_identities(), sorted by name. Each live server is queried for this call.
   // A silent server has its last known values, and a liveness other than ALIVE.
   // With `includes_replaced`, returns every identity instead, in no useful order.

@@ -33,9 +33,9 @@ class GossipMembership final : public Membership, private FleetView::Observer {
         view_(runtime, *this, std::move(own_record)),
         sender_(runtime, view_, secret),
         detector_(runtime, view_, sender_),
-        discovery_(runtime, view_, sender_, std::move(join_addresses)),
+        discovery_(runtime, view_, sender_, join_addresses),
         storage_(runtime, metadata, view_),
-        synchronizer_(runtime, endpoint, view_),
+        synchronizer_(runtime, endpoint, view_, std::move(join_addresses)),
         mirror_(runtime, endpoint, view_),
         service_(runtime, endpoint, view_, detector_, mirror_, storage_),
         period_timer_(runtime, [this] { run_period(); }) {}
@@ -117,7 +117,12 @@ class GossipMembership final : public Membership, private FleetView::Observer {
   bool is_removed(ServerId server_id) const override { return view_.get_cluster().is_removed(server_id); }
   const proto::ClusterRecord& get_cluster_record() const override { return view_.get_cluster().get_record(); }
 
-  uint64_t get_announced_cluster_version() const override { return announced_cluster_version_; }
+  uint64_t get_announced_cluster_version() const override {
+    return std::max(announced_cluster_version_, get_cluster_record().version());
+  }
+  Task<> exchange_cluster_state(Address address) override {
+    return synchronizer_.exchange_cluster_state(std::move(address));
+  }
 
   bool is_in_maintenance(const proto::ServerRef& server) const override { return view_.get_maintenance_ms(server) > 0; }
   Address get_clone_address() const override { return view_.get_clone_address(); }

@@ -75,6 +75,8 @@ class Membership {
   [[nodiscard]] virtual bool is_fenced(ServerId server_id) const = 0;
   // Returns once this server knows that it is fenced itself. Each answer to measure_round_trip() tells it that.
   virtual Task<> wait_for_own_fence() { co_return; }
+  // Exchanges the cluster record and the removed servers with `address`, over a connection instead of datagrams.
+  virtual Task<> exchange_cluster_state(Address /*address*/) { co_return; }
   // Returns the servers that are removed and not fenced. Gossip keeps only their identifiers.
   [[nodiscard]] virtual std::vector<ServerId> list_unfenced_removals() const = 0;
   // Fails with kFailedPrecondition unless all of `server_ids` are fenced.
@@ -91,7 +93,7 @@ class Membership {
 
   // Survives a restart, though the latest version may take a moment to become durable.
   [[nodiscard]] virtual const proto::ClusterRecord& get_cluster_record() const = 0;
-  // The highest version of the cluster record that any datagram has shown. The record itself arrives a little later.
+  // The highest version of the cluster record that any server has shown. The record itself may arrive a little later.
   [[nodiscard]] virtual uint64_t get_announced_cluster_version() const { return 0; }
   // Spreads `record` if its version is higher than the present one's. Fails with kFailedPrecondition if this server
   // already has another cluster_id. Servers with different nonzero identifiers ignore each other.

@@ -12,19 +12,23 @@ using proto::SyncMembershipRequest;
 constexpr Duration kMinMismatchDuration = 400ms;
 constexpr Duration kMinSyncInterval = 200ms;
 constexpr Duration kMaxSyncInterval = 20s;
+constexpr uint64_t kMaxSilentPeriodCount = 3;
 
 }  // namespace
 
-Synchronizer::Synchronizer(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view)
+Synchronizer::Synchronizer(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view,
+                           std::vector<Address> join_addresses)
     : runtime_(runtime),
       endpoint_(endpoint),
       view_(view),
+      join_addresses_(std::move(join_addresses)),
       rack_sync_interval_(kMinSyncInterval),
       registration_(endpoint.serve<SyncMembershipRequest>(
           [this](SyncMembershipRequest request) { return handle_sync(std::move(request)); })) {}
 
 void Synchronizer::compare_header(const proto::GossipState& peer) {
   const proto::ServerRef& server = peer.sender().server();
+  silent_period_count_ = 0;
   if (cluster_sync_.is_empty() && view_.get_cluster().is_behind(peer)) {
     cluster_sync_.spawn(sync_cluster_state(server.address()));
   }
@@ -49,7 +53,21 @@ bool Synchronizer::is_sample_stale(const std::string& rack_name) const {
   return std::cmp_not_equal(live_count, count_live_servers(rack->summary));
 }
 
+// A fenced server must learn of its fence even if its host drops UDP.
+void Synchronizer::sync_without_datagrams() {
+  Random& random = runtime_.get_random();
+  const Rack& rack = std::next(view_.get_racks().begin(), random.draw_below(view_.get_racks().size()))->second;
+  const proto::ServerRecord* peer = rack.draw_record(random);
+  if (peer != nullptr && get_server_id(*peer) != view_.get_own_id()) {
+    cluster_sync_.spawn(sync_cluster_state(peer->server().address()));
+  } else if (!join_addresses_.empty()) {
+    const Address& address = join_addresses_[random.draw_below(join_addresses_.size())];
+    if (address != view_.get_own_record().server().address()) cluster_sync_.spawn(sync_cluster_state(address));
+  }
+}
+
 void Synchronizer::run_period() {
+  if (++silent_period_count_ > kMaxSilentPeriodCount && cluster_sync_.is_empty()) sync_without_datagrams();
   if (!sample_sync_.is_empty()) return;
   std::vector<const Rack*> incomplete_racks;
   for (const auto& [name, rack] : view_.get_racks()) {
@@ -98,13 +116,17 @@ Task<bool> Synchronizer::exchange_state(Address address, Scope scope) {
   co_return status.ok() && response->state().removed_servers_size() >= RemovedServers::kPageServerCount;
 }
 
-Task<> Synchronizer::sync_cluster_state(Address address) {
+Task<> Synchronizer::exchange_cluster_state(Address address) {
   const RemovedServers& removed = view_.get_cluster().get_removed_servers();
   for (bool has_more = true; has_more;) {
     const uint64_t previous_checksum = removed.get_checksum();
     has_more = co_await exchange_state(address, SyncMembershipRequest::CLUSTER);
     has_more &= removed.get_checksum() != previous_checksum;
   }
+}
+
+Task<> Synchronizer::sync_cluster_state(Address address) {
+  co_await exchange_cluster_state(std::move(address));
   co_await sleep_for(runtime_, kMinSyncInterval);
 }
 
@@ -117,6 +139,8 @@ Task<> Synchronizer::sync_racks(Address address, Scope scope) {
 }
 
 Task<Result<SyncMembershipRequest::Response>> Synchronizer::handle_sync(SyncMembershipRequest request) {
+  if (get_server_id(request.state().sender()) == view_.get_own_id())
+    co_return absl::FailedPreconditionError("the join address is another name for this server");
   FEDPOOL_CO_RETURN_IF_ERROR(view_.merge_state(request.state(), FleetView::Rotation::kKeepSample));
   SyncMembershipRequest::Response response;
   *response.mutable_state() = make_state(request.scope());

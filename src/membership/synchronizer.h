@@ -10,12 +10,15 @@ namespace fedpool::membership {
 // calls.
 class Synchronizer {
  public:
-  Synchronizer(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view);
+  Synchronizer(Runtime& runtime, rpc::Endpoint& endpoint, FleetView& view, std::vector<Address> join_addresses);
 
   // `peer` is the state of a datagram, and must be merged into the view first.
   void compare_header(const proto::GossipState& peer);
-  // Fills the sample of a rack that has more servers than the view holds.
+  // Fills the sample of a rack that has more servers than the view holds. While no datagram arrives, it also asks a
+  // known server or a join address for the cluster record and the removed servers.
   void run_period();
+  // Exchanges those two with `address`.
+  Task<> exchange_cluster_state(Address address);
 
  private:
   using Scope = proto::SyncMembershipRequest::Scope;
@@ -27,15 +30,18 @@ class Synchronizer {
   // Returns whether the response had a full page of removed servers.
   Task<bool> exchange_state(Address address, Scope scope);
   Task<> sync_cluster_state(Address address);
+  void sync_without_datagrams();
   Task<> sync_racks(Address address, Scope scope);
   Task<Result<proto::SyncMembershipRequest::Response>> handle_sync(proto::SyncMembershipRequest request);
 
   Runtime& runtime_;
   rpc::Endpoint& endpoint_;
   FleetView& view_;
+  std::vector<Address> join_addresses_;
   // Since when every datagram from the own rack has shown other servers in it, or more racks.
   std::optional<TimePoint> mismatch_start_;
   Duration rack_sync_interval_;
+  uint64_t silent_period_count_ = 0;  // Since the last datagram.
   rpc::Registration registration_;
   // Each runs at most one task, which includes the pause after its call.
   TaskScope cluster_sync_;

@@ -4,9 +4,6 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-import nbd
-import pytest
-
 from harness.blocks import count_versions, fill_range
 from harness.fleet import Fleet
 from harness.pools import recover_cluster
@@ -49,10 +46,34 @@ def test_unknown_servers_of_the_previous_release_serve_no_abandoned_data(
     fleet.start_processes(*later_names)
     fleet.set_join_addresses(*later_names)
     fleet.add_gateway("later-gateway")
-    try:
-        versions = count_versions(fleet.connect_volume(export_name, "later-gateway"))
-    except nbd.Error:
-        return
-    if 1 in versions:
-        pytest.xfail("a known issue in README.md")
-    assert versions == {2: 256}
+    assert count_versions(fleet.connect_volume(export_name, "later-gateway")) == {2: 256}
+
+
+def test_rebuilt_groups_have_no_voter_of_the_previous_release(
+    loopback_fleet: Fleet, get_release_binary: Callable[[str], Path]
+) -> None:
+    fleet, previous_binary = loopback_fleet, get_release_binary("0.5.0")
+    fleet.define_racks(3)
+    survivor, *lost_names = fleet.list_server_names()
+    for name in fleet.list_server_names():
+        fleet.nodes[name].binary = previous_binary
+    fleet.start_cluster()
+    export_name = fleet.create_volume("db", "1MiB", iops=100)
+    fill_range(fleet.connect_volume(export_name), 1)
+    fleet.kill_processes(*lost_names)
+    fleet.set_join_addresses(survivor)
+    for index in range(3):
+        fleet.define_server(f"old{index}", f"rack-of-old{index}").binary = previous_binary
+        fleet.start_processes(f"old{index}")
+    wait_until(lambda: fleet.cli.run("server", "remove", *lost_names), "the removal")
+    plan_id = fleet.cli.run_json("cluster", "recover")["plan_id"]
+    assert f"upgrade {survivor} first" in fleet.cli.run_unchecked("cluster", "recover", "--confirm", plan_id).stderr
+
+    fleet.stop_processes(survivor)
+    fleet.nodes[survivor].binary = fleet.cli.binary
+    fleet.start_processes(survivor)
+    recover_cluster(fleet.cli)
+    fleet.add_server("new", "rack-of-new")
+    wait_until(lambda: sorted(fleet.cli.get_pool("db")["voters"]) == sorted([survivor, "new"]), "the voters")
+    fleet.wait_for_healthy_pool("db")
+    assert count_versions(fleet.connect_volume(export_name)) == {1: 256}

@@ -76,9 +76,19 @@ Task<> MemberAgent::check_missed_recovery() {
   std::ranges::shuffle(peers, server.runtime.get_random());
   std::set<std::string> names{server.get_local_server().name()};
   std::erase_if(peers, [&](const proto::ServerRef& peer) { return !names.insert(peer.name()).second; });
-  co_await run_in_parallel(server.runtime, std::min(peers.size(), kPeerCount), kPeerCount, [&](size_t index) -> Task<> {
-    co_await server.membership.measure_round_trip(peers[index], kTimeout);
+  peers.resize(std::min(peers.size(), kPeerCount));
+  bool has_answer = false;
+  co_await run_in_parallel(server.runtime, peers.size(), kPeerCount, [&](size_t index) -> Task<> {
+    if (co_await server.membership.measure_round_trip(peers[index], kTimeout)) has_answer = true;
   });
+  if (!has_answer) {
+    const auto call_peer = [&](size_t index) -> Task<Status> {
+      co_await server.membership.exchange_cluster_state(peers[index].address());
+      co_return absl::OkStatus();
+    };
+    co_await run_with_timeout(server.runtime, kTimeout,
+                              run_until_failure(server.runtime, peers.size(), kPeerCount, call_peer));
+  }
   if (has_missed_recovery()) co_await run_with_timeout(server.runtime, kReportTimeout, report_to_recovered_managers());
   resume_replicas();
 }

@@ -144,9 +144,12 @@ TEST_P(OutdatedSurvivor, LosesOnlyWhatThePlanMarksAndKeepsLaterWrites) {
 INSTANTIATE_TEST_SUITE_P(Seeds, OutdatedSurvivor, testing::Range<uint64_t>(1, 13));
 
 // The parameter is the time in milliseconds from the start of the server until the gateway reaches it.
-class FencedServer : public testing::TestWithParam<int> {};
+// The parameters are the delay of the gateway's first request in milliseconds, how long the holder's peers are paused,
+// and whether the holder receives datagrams.
+class FencedServer : public testing::TestWithParam<std::tuple<int, int, bool>> {};
 
 TEST_P(FencedServer, ServesNoGatewayThatHasMissedTheRecovery) {
+  const auto [request_delay_ms, pause_ms, has_udp] = GetParam();
   LoadedCluster cluster({.rack_count = 5, .servers_per_rack = 1, .gateway_count = 2});
   const PoolId pool_id = cluster.create_pool({.capacity_bytes = kMiB, .iops = 100, .copy_count = 1});
   ASSERT_OK(cluster.write_block(pool_id, 0, make_block(1)));
@@ -170,13 +173,17 @@ TEST_P(FencedServer, ServesNoGatewayThatHasMissedTheRecovery) {
       if (&server != &holder) server.resume();
     }
   });
-  resumption.start_after(300ms);
-  cluster.advance_time(GetParam() * 1ms);
+  if (!has_udp) cluster.get_network().get_datagram_bindings().at(holder.get_options().listen_address).socket = nullptr;
+  resumption.start_after(pause_ms * 1ms);
+  cluster.advance_time(request_delay_ms * 1ms);
   EXPECT_FALSE(cluster.read_block(pool_id, 0).ok());
   EXPECT_FALSE(cluster.write_block(pool_id, 0, make_block(3)).ok());
 }
 
-INSTANTIATE_TEST_SUITE_P(Milliseconds, FencedServer, testing::Values(0, 1000));
+INSTANTIATE_TEST_SUITE_P(Milliseconds, FencedServer,
+                         testing::Values(std::tuple(0, 300, true), std::tuple(1000, 300, true),
+                                         std::tuple(0, 300, false), std::tuple(1000, 300, false),
+                                         std::tuple(40000, 20000, false)));
 
 // The parameter says whether the planted bug is enabled.
 class OldDiskWithoutAManager : public testing::TestWithParam<bool> {};

@@ -62,9 +62,11 @@ class HostFleetTest : public testing::Test {
     const auto incarnation = server.process.get_random().draw_id<Incarnation>();
     const Address& address = server.reference.address();
     server.endpoint = *rpc::create_endpoint(server.process, {make_test_secret(), address});
+    proto::ServerOffer offer;
+    offer.set_max_protocol_version(rpc::kGatedProtocolVersion);
     server.membership =
         *membership::start_membership(server.process, *server.endpoint, server.metadata, make_test_secret(),
-                                      {server.reference, incarnation, {}, address, join_addresses});
+                                      {server.reference, incarnation, offer, address, join_addresses});
     server.monitor =
         health::start_peer_monitor(server.process, *server.endpoint, *server.membership,
                                    {server.reference, incarnation, [&server] { return server.is_disk_stalled; }});

@@ -1,0 +1,9 @@
+# A fenced server without UDP served old data
+
+- **Found by:** a model-run tester, on real processes.
+- **Symptom:** As in [the first case](fenced-server-acknowledges-writes.md), although the server reached every peer over TCP.
+- **Cause:** Only datagrams told it of its fence, or of a recovery.
+- **Fix:** If no peer answers its datagrams at the start, it exchanges the cluster state over links before it serves. Any server
+  repeats that with one known peer per probe period while it has received no datagram for three.
+- **Cost:** A server without a manager whose peers are all silent serves up to 0.5 s later.
+- **Test:** The cases of `FencedServer.ServesNoGatewayThatHasMissedTheRecovery` without datagrams.

@@ -71,12 +71,12 @@ Testers of 0.5.0 broke both the holder's name and the inference from dirty loggi
 | Question | Choice | Rejected |
 |---|---|---|
 | What tells gateways apart | A random number in the state directory, mixed with the machine ID | The boot ID strands each claim at a reboot. The process needs a manager after each restart. |
-| What tells NBD clients apart | Nothing | The peer's process ID splits a client that forks, and TCP has none. |
+| What tells NBD clients apart | [The peer's process or host](bugs/guests/nbd-clients-of-one-gateway.md) | The connection, because a client may open several. |
 | A stopped guest | It keeps writing rights, and only permits a takeover with a fence | A yield makes each resume depend on a manager. |
 | A holder that does not reconnect | Its gateway's other clients wait 3 s | Waiting for good needs an operator after each crash of a host. A late holder is refused, so the timeout selects only who writes. |
 
 ## Not covered
 
-- The NBD clients of one gateway do not exclude each other, and a refused one can write once the volume is free.
+- An NBD client that another gateway's claim has refused can write once the volume is free.
 - A move or a restored disk relies on the manager to deliver the catalog, as for a deleted volume. A synchronization does
   not carry the record.

@@ -27,7 +27,8 @@ tests only bit 0. Linux and SeaBIOS were run; a driver that compares the whole f
 | 3 | The guest holds its exclusive volume |
 | 4 to 15 | A checksum of the volume's ID, modulo 4,093. Consecutive IDs of one pool differ. |
 
-The checksum leaves out the rollback's ID, so that saved memory can be restored together with a snapshot of that time.
+The checksum includes a rollback's ID only [while that refuses a gateway](bugs/guests/migration-after-rollback.md), so that saved
+memory can be restored together with a snapshot of its time.
 
 ## A dirty log that QEMU has dropped
 

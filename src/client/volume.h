@@ -62,6 +62,8 @@ class RequestOrigin : public traffic::WriteSource {
 
   // Null for the gateway's NBD clients, which share their claim of an exclusive volume.
   [[nodiscard]] virtual Claimant* find_claimant() const { return nullptr; }
+  // Is equal for the connections of one NBD client. Only one of those clients uses that claim at a time.
+  [[nodiscard]] virtual std::string_view get_client_name() const { return {}; }
 
   // Nonzero. Unlike its address, no later origin has it.
   [[nodiscard]] uint64_t get_id() const { return id_; }
@@ -75,6 +77,11 @@ class RequestOrigin : public traffic::WriteSource {
 };
 
 using BufferList = absl::InlinedVector<Buffer, 1>;
+
+struct KnownRollback {
+  uint64_t rollback_id = 0;
+  bool refuses_gateway = false;  // See proto::VolumeRollback.refused_gateways.
+};
 
 struct AllocationExtent {
   uint64_t length = 0;
@@ -99,10 +106,13 @@ class Volume {
   // Call before remove_connection() unless the client has closed the connection. It may then return with its caches, so
   // a rollback refuses this gateway.
   virtual void record_interruption() {}
-  // Brackets the time in which an NBD client that writes is connected. Another client can claim an exclusive volume
-  // after the last one, if that `has_finished`; otherwise the client is expected to connect again.
-  virtual void add_writer() {}
-  virtual void remove_writer(bool /*has_finished*/) {}
+  // Takes over the shards, so that the earlier writes of other clients are known to precede those of a new connection.
+  // Returns the number of the gateway's latest fence. It leaves out a shard that does not answer in time.
+  virtual Task<uint64_t> observe_writers() { co_return 0; }
+  // Brackets the time in which an NBD connection that writes is open. Another client can claim an exclusive volume
+  // after the last one of the holder, if that `has_finished`; otherwise the holder is expected to connect again.
+  virtual void add_writer(std::string_view /*client_name*/) {}
+  virtual void remove_writer(std::string_view /*client_name*/, bool /*has_finished*/) {}
   // Likewise for the connection of a guest. Call update_guest() first, and after each change of its activity.
   virtual void update_guest(Claimant& /*guest*/) {}
   virtual void remove_guest(Claimant& /*guest*/, bool /*has_finished*/) {}
@@ -113,6 +123,11 @@ class Volume {
   // Requires a connection, whose client has kept that ID from an earlier one. If the volume was rolled back since, this
   // call or each request fails with kPermissionDenied.
   virtual Status resume_client(uint64_t /*served_rollback_id*/) { return absl::OkStatus(); }
+  // The same for a guest that has migrated, and has seen at least that rollback. It fails only for a rollback that
+  // refuses a gateway, because the memory of a guest that has closed its connection may match the snapshot.
+  virtual Status resume_migrated_client(uint64_t /*min_rollback_id*/) { return absl::OkStatus(); }
+  // The latest that this gateway knows of.
+  [[nodiscard]] virtual KnownRollback get_known_rollback() { return {}; }
 
   // Call right after a successful read or write that continues a client's request, so that the usage counts both as
   // one.

@@ -5,9 +5,24 @@
 #include "base/credential_identity.h"
 #include "base/log.h"
 #include "base/names.h"
+#include "runtime/peer_process.h"
 #include "runtime/tls_stream.h"
 
 namespace fedpool::nbd {
+namespace {
+
+std::string parse_peer_host(const Stream& stream) {
+  const Address address = stream.get_peer_address();
+  return address.substr(0, address.rfind(':'));
+}
+
+// NBD has no client identifier, and one client may open several connections.
+std::string identify_client(const Stream& stream) {
+  const pid_t process_id = find_peer_process_id(stream);
+  return process_id != 0 ? std::to_string(process_id) : parse_peer_host(stream);
+}
+
+}  // namespace
 
 Task<> ExportPosition::wait_before_first_request() {
   while (!try_follow_earlier_connections(&Transmission::handle_later_connection)) {
@@ -47,8 +62,7 @@ Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream,
       channel_(context.runtime),
       destroy_timer_(context.runtime, std::move(destroy)) {
   if (requires_tls) {
-    const Address address = stream->get_peer_address();
-    peer_host_ = address.substr(0, address.rfind(':'));
+    peer_host_ = parse_peer_host(*stream);
     context_.unauthenticated.push_back(*this);
   }
   channel_.attach_stream(std::move(stream));
@@ -99,7 +113,6 @@ Task<> Connection::run_adopted_connection(Attachment attachment) {
 
 Task<> Connection::run_transmission(Attachment attachment) {
   const std::string export_name = attachment.name.to_string();
-  ExportPosition position(context_, export_name);
   if (!pool_) pool_.emplace(context_, attachment.name.pool_name, credential_.has_value());
   if (!attachment.volume) {
     Result<std::shared_ptr<client::Volume>> volume = co_await reopen_volume(attachment);
@@ -111,6 +124,14 @@ Task<> Connection::run_transmission(Attachment attachment) {
     }
     attachment.volume = *std::move(volume);
   }
+  const uint64_t fence_number = co_await attachment.volume->observe_writers();
+  if (const TimePoint now = context_.runtime.get_time(); !channel_.is_peer_closed()) {
+    attachment.open_time = now;
+    attachment.open_fence_number = fence_number;
+  }
+  attachment.client_name = identify_client(channel_.get_stream());
+  channel_.get_stream().write_copy(to_bytes(attachment.last_reply));
+  ExportPosition position(context_, export_name);
   attachment.volume->add_connection();
   bool has_client_closed = false;
   // The client of a stopping gateway has not detached, so its volume must stay guarded against a deletion.

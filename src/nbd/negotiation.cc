@@ -205,13 +205,11 @@ Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
   if (permitted_pool_ && !is_volume_of_pool(name->unique_id, permitted_pool_->pool_id)) {
     co_return make_missing_export_error(export_name);
   }
-  const TimePoint now = scheduler_.get_time();
   co_return Attachment{.name = *std::move(name),
                        .volume = *volume,
                        .size_bytes = (*volume)->get_size_bytes(),
                        .has_structured_replies = has_structured_replies_,
-                       .has_allocation_context = allocation_export_ == export_name,
-                       .open_time = channel_.is_peer_closed() ? TimePoint::min() : now};
+                       .has_allocation_context = allocation_export_ == export_name};
 }
 
 // Omits a pool that is unavailable, unless all are.
@@ -238,8 +236,8 @@ Task<Result<std::vector<std::string>>> Negotiation::list_exports() {
 Task<std::optional<Attachment>> Negotiation::handle_export_name() {
   Result<Attachment> attachment = co_await open_export(std::string(to_text(payload_)));
   if (!attachment.ok()) co_return std::nullopt;
-  channel_.write_value(describe_export(*attachment));
-  if (!omits_padding_) channel_.get_stream().write(Buffer::allocate_zeroed(kExportPaddingBytes));
+  attachment->last_reply = to_text(get_object_bytes(describe_export(*attachment)));
+  if (!omits_padding_) attachment->last_reply.append(kExportPaddingBytes, '\0');
   co_return *std::move(attachment);
 }
 
@@ -261,7 +259,12 @@ Task<std::optional<Attachment>> Negotiation::handle_info() {
   }
   send_reply(kReplyInfo, get_object_bytes(ExportInfo{.description = describe_export(*attachment)}));
   send_reply(kReplyInfo, get_object_bytes(BlockSizeInfo()));
-  send_reply(kReplyAck);
+  if (option_ == kOptionGo) {
+    attachment->last_reply =
+        to_text(get_object_bytes(OptionReplyHeader{.option = option_, .type = kReplyAck, .length = 0}));
+  } else {
+    send_reply(kReplyAck);
+  }
   co_return *std::move(attachment);
 }
 

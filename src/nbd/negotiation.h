@@ -15,8 +15,12 @@ struct Attachment {
   bool has_allocation_context = false;
   // The earlier snapshots whose changes are selected. Their contexts are numbered from kFirstDirtyContextId.
   std::vector<uint64_t> base_snapshot_ids;
+  // The end of the handshake, which the thread that serves the volume sends.
+  std::string last_reply;
   // When the client was last seen connected. It cannot have sent a request before, because it awaited the last reply.
   TimePoint open_time = TimePoint::min();
+  uint64_t open_fence_number = 0;  // The gateway's latest fence then.
+  std::string client_name;         // See client::RequestOrigin::get_client_name().
 
   // Requires name.is_snapshot().
   [[nodiscard]] client::Snapshot& get_snapshot() const { return static_cast<client::Snapshot&>(*volume); }

@@ -62,6 +62,8 @@ Transmission::Transmission(Scheduler& scheduler, Channel& channel, const Attachm
       executor_(scheduler, channel, attachment, *this),
       prober_(
           scheduler, channel.get_stream(), [this] { return executor_.send_probe(); }, attachment.open_time),
+      client_name_(attachment.client_name),
+      present_fence_number_(attachment.open_fence_number),
       last_open_time_(attachment.open_time),
       poll_timer_(scheduler, [this] { poll_peer(); }),
       memory_(options.memory_limit_bytes, *options.gateway_usage, pool_usage) {
@@ -71,7 +73,7 @@ Transmission::Transmission(Scheduler& scheduler, Channel& channel, const Attachm
 
 Transmission::~Transmission() {
   requests_.cancel_all();
-  if (is_writer_) executor_.get_volume().remove_writer(has_client_closed_);
+  if (is_writer_) executor_.get_volume().remove_writer(client_name_, has_client_closed_);
 }
 
 Task<> Transmission::serve_requests(std::function<bool()> try_begin_reads) {
@@ -100,9 +102,9 @@ bool Transmission::is_disconnected() const {
 // The clock is read before each observation of the open socket, so a later time orders that after the fence.
 bool Transmission::is_abandoned(uint64_t fence_number, TimePoint time) const {
   if (FEDPOOL_PLANTED_BUG("nbd.complete_abandoned_write")) return false;
+  if (fence_number <= present_fence_number_) return false;
   if (prober_.needs_proofs())
     return prober_.is_reset() && !prober_.has_proof(fence_number) && prober_.get_proven_time() <= time;
-  if (fence_number <= present_fence_number_) return false;
   if (channel_.get_stream().is_peer_gone()) return last_open_time_ <= time;
   present_fence_number_ = fence_number;
   return false;
@@ -239,7 +241,7 @@ Task<> Transmission::run_request(Request request, uint64_t byte_count, Function 
   RunningRequest running;
   running_requests_.push_back(running);
   write_count_ += is_write(request);
-  if (is_write(request) && !std::exchange(is_writer_, true)) executor_.get_volume().add_writer();
+  if (is_write(request) && !std::exchange(is_writer_, true)) executor_.get_volume().add_writer(client_name_);
   if (!co_await execute(request)) set_state(State::kAborted);
   write_count_ -= is_write(request);
   if (write_count_ == 0) read_resume_time_.reset();

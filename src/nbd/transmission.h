@@ -50,6 +50,7 @@ class Transmission final : private client::RequestOrigin {
     return has_later_connection_ && !prober_.has_proof(conflict_number);
   }
   [[nodiscard]] bool is_abandoned(uint64_t fence_number, TimePoint time) const override;
+  [[nodiscard]] std::string_view get_client_name() const override { return client_name_; }
   [[nodiscard]] bool is_within_grace_period() const;
   // Records that a request of this connection, or of one that it waits for, has completed at `time` after DISC.
   void extend_grace_periods(TimePoint time);
@@ -87,9 +88,10 @@ class Transmission final : private client::RequestOrigin {
   bool is_stop_requested_ = false;
   bool has_disconnect_request_ = false;
   bool has_later_connection_ = false;
-  bool is_writer_ = false;                     // See Volume::add_writer().
-  bool has_client_closed_ = false;             // When serve_requests() returned.
-  mutable uint64_t present_fence_number_ = 0;  // The client had its socket after this fence.
+  bool is_writer_ = false;          // See Volume::add_writer().
+  bool has_client_closed_ = false;  // When serve_requests() returned.
+  std::string client_name_;
+  mutable uint64_t present_fence_number_;  // The client had its socket after this fence.
   TimePoint later_read_time_ = TimePoint::min();
   // Set from a late confirmation until no write is left. No read starts before then, or during a confirmation.
   mutable std::optional<TimePoint> read_resume_time_;

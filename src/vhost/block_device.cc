@@ -145,12 +145,11 @@ bool BlockDevice::awaits_queue() const {
 void BlockDevice::admit_guest() {
   std::string volume_id = name_.unique_id;
   volume_id.resize(record_->volume_id.size());
-  const auto is_bound = [&](auto& entry) { return entry.second.ring.bind_volume(name_.unique_id); };
-  if ((record_->volume_id.front() != 0 && !std::ranges::equal(record_->volume_id, volume_id)) ||
-      !std::ranges::all_of(queues_, is_bound)) {
+  if ((record_->volume_id.front() != 0 && !std::ranges::equal(record_->volume_id, volume_id)) || !are_rings_valid())
     return fail(absl::FailedPreconditionError("the running guest has used another volume than this socket has"));
-  }
+  if (has_migrated()) record_->has_migrated = 1;
   mark_stale_guest();
+  bind_rings();
   if (admission_) return;
   if (record_->has_stale_memory != 0) {
     admission_ = absl::DataLossError(
@@ -166,12 +165,42 @@ void BlockDevice::admit_guest() {
   for (const auto& [index, queue] : queues_) handle_kick(index);
 }
 
+bool BlockDevice::are_rings_valid() const {
+  const uint64_t served_id = std::max<uint64_t>(record_->served_rollback_id, 1) - 1;
+  const std::array<uint64_t, 3> rollback_ids{0, volume_->get_known_rollback().rollback_id, served_id};
+  return std::ranges::all_of(queues_, [&](const auto& entry) {
+    const auto is_bound_to = [&](uint64_t id) { return entry.second.ring.is_bound_to(name_.unique_id, id); };
+    return !entry.second.ring.is_bound() || std::ranges::any_of(rollback_ids, is_bound_to);
+  });
+}
+
+// While a rollback refuses a gateway, the rings tell the later guests from that gateway's after a migration. Otherwise
+// they name no rollback, so that saved memory can be restored together with a snapshot of its time.
+void BlockDevice::bind_rings() {
+  const client::KnownRollback rollback = volume_->get_known_rollback();
+  const bool has_seen_rollback = record_->served_rollback_id == 0
+                                     ? record_->has_migrated == 0
+                                     : record_->served_rollback_id == rollback.rollback_id + 1;
+  for (auto& [index, queue] : queues_) {
+    if (has_seen_rollback || !queue.ring.is_bound())
+      queue.ring.bind_volume(name_.unique_id, has_seen_rollback && rollback.refuses_gateway ? rollback.rollback_id : 0);
+  }
+}
+
 // The record does not migrate. A rollback may have become known since the admission.
 void BlockDevice::mark_stale_guest() {
   const uint64_t rollback_id = record_->served_rollback_id;
-  if (rollback_id != 0 && !volume_->resume_client(rollback_id - 1).ok()) {
-    record_->has_stale_memory = 1;
+  Status status;
+  if (rollback_id != 0) {
+    status = volume_->resume_client(rollback_id - 1);
+  } else if (record_->has_migrated != 0) {
+    const uint64_t known_id = volume_->get_known_rollback().rollback_id;
+    const auto has_seen_rollback = [&](const auto& entry) {
+      return entry.second.ring.is_bound_to(name_.unique_id, known_id);
+    };
+    status = volume_->resume_migrated_client(std::ranges::any_of(queues_, has_seen_rollback) ? known_id : 0);
   }
+  if (!status.ok()) record_->has_stale_memory = 1;
   if (record_->has_stale_memory == 0) return;
   for (auto& [index, queue] : queues_) queue.ring.mark_stale();
 }
@@ -188,7 +217,6 @@ void BlockDevice::start_writer() {
     uint16_t writer_tag = 0;
     for (const auto& [index, queue] : queues_) writer_tag = std::max(writer_tag, queue.ring.get_next_writer_tag());
     writer_->mark_migrated(writer_tag);
-    record_->has_migrated = 1;
     if (std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.ring.is_holder(); }))
       record_->claim_state = ClaimState::kMigrated;
   }
@@ -222,6 +250,7 @@ void BlockDevice::record_rollback_id() {
   if (record_->served_rollback_id != 0) return;
   if (const std::optional<uint64_t> rollback_id = volume_->get_served_rollback_id())
     record_->served_rollback_id = *rollback_id + 1;
+  bind_rings();
 }
 
 void BlockDevice::set_activity(ExclusiveState::Activity activity) {
@@ -266,6 +295,7 @@ Task<uint16_t> BlockDevice::stop_queue(uint32_t index) {
   while (queue.request_count > 0 || queue.has_request()) co_await changed_.wait();
   if (writer_) {
     mark_stale_guest();
+    bind_rings();
     queue.ring.set_holder(is_holder(record_->claim_state));
     if (record_->claim_state == ClaimState::kRefused) queue.ring.mark_stale();
   }

@@ -107,6 +107,9 @@ class BlockDevice {
   void admit_guest();
   // Requires that the guest has used this volume.
   void mark_stale_guest();
+  // Whether the rings belong to this volume, or to none yet.
+  [[nodiscard]] bool are_rings_valid() const;
+  void bind_rings();
   void start_writer();
   // Lets the other requests follow the recovered ones, and ends the writer's recovery.
   void advance_recovery();

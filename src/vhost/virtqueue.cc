@@ -26,7 +26,7 @@ constexpr uint16_t kUnknownWriterTag = 1;
 constexpr uint16_t kEndParityFlag = 1 << 1;
 constexpr uint16_t kLoggedFlag = 1 << 2;
 constexpr uint16_t kHolderFlag = 1 << 3;
-// The remaining bits are 0, or a checksum of the volume's ID.
+// The remaining bits are 0, or a checksum of the arguments of bind_volume().
 constexpr int kChecksumShift = 4;
 constexpr uint32_t kChecksumModulus = 4093;
 
@@ -41,6 +41,17 @@ Value load_field(Value& field) {
 template <typename Value>
 void store_field(Value& field, std::type_identity_t<Value> value) {
   std::atomic_ref(field).store(value, std::memory_order_release);
+}
+
+// The IDs of a pool end in consecutive numbers, so any kChecksumModulus consecutive ones have different checksums. A
+// rollback always changes the checksum, and never to that of the 1,023 nearest volumes on either side.
+int compute_checksum(std::string_view volume_id, uint64_t rollback_id) {
+  const size_t number_offset = volume_id.rfind('-') + 1;
+  uint64_t number = 0;
+  std::from_chars(volume_id.data() + number_offset, volume_id.data() + volume_id.size(), number);
+  if (rollback_id != 0) number += 1024 + rollback_id % (kChecksumModulus - 2048);
+  return static_cast<int>((compute_crc32c(to_bytes(volume_id.substr(0, number_offset))) + number) % kChecksumModulus) +
+         1;
 }
 
 Status make_chain_error(uint16_t head, std::string_view cause) {
@@ -82,8 +93,7 @@ uint16_t Virtqueue::count_entries() const {
   uint16_t count = 1;
   while (count < max_count && get_tag(count) == kInFlightTag) ++count;
   if (count > 1 || get_tag(0) == kInFlightTag) return count;
-  const bool has_parity = flags_ >> kChecksumShift != 0;
-  return has_parity && ((flags_ & kEndParityFlag) != 0) != (used_index_ % 2 != 0) ? 1 : 0;
+  return is_bound() && ((flags_ & kEndParityFlag) != 0) != (used_index_ % 2 != 0) ? 1 : 0;
 }
 
 // Returns no entries for rings that no gateway has used, whose avail_event can have any value.
@@ -131,14 +141,15 @@ void Virtqueue::recover_chains() {
   for (const Entry entry : entries) recovered_heads_.push_back(entry.head);
 }
 
-bool Virtqueue::bind_volume(std::string_view volume_id) {
-  // The IDs of a pool end in consecutive numbers, so any kChecksumModulus consecutive ones have different checksums.
-  const size_t number_offset = volume_id.rfind('-') + 1;
-  uint64_t number = 0;
-  std::from_chars(volume_id.data() + number_offset, volume_id.data() + volume_id.size(), number);
-  const uint32_t checksum = (compute_crc32c(to_bytes(volume_id.substr(0, number_offset))) + number) % kChecksumModulus;
-  if (flags_ >> kChecksumShift == 0) store_flags(flags_ | (checksum + 1) << kChecksumShift);
-  return uint32_t{flags_} >> kChecksumShift == checksum + 1;
+void Virtqueue::bind_volume(std::string_view volume_id, uint64_t rollback_id) {
+  if (!is_bound_to(volume_id, rollback_id))
+    store_flags(flags_ % (1 << kChecksumShift) | compute_checksum(volume_id, rollback_id) << kChecksumShift);
+}
+
+bool Virtqueue::is_bound() const { return flags_ >> kChecksumShift != 0; }
+
+bool Virtqueue::is_bound_to(std::string_view volume_id, uint64_t rollback_id) const {
+  return flags_ >> kChecksumShift == compute_checksum(volume_id, rollback_id);
 }
 
 bool Virtqueue::is_holder() const { return (flags_ & kHolderFlag) != 0; }

@@ -40,8 +40,11 @@ class Virtqueue {
   // Whether the guest holds its exclusive volume, as of the latest set_holder() on any host.
   [[nodiscard]] bool is_holder() const;
   void set_holder(bool is_holder);
-  // Records the rings' volume. Returns false if they have another one, except for 1 of 4,093 other volumes.
-  [[nodiscard]] bool bind_volume(std::string_view volume_id);
+  // Records the rings' volume, and a rollback that the guest has seen, or 0.
+  void bind_volume(std::string_view volume_id, uint64_t rollback_id);
+  [[nodiscard]] bool is_bound() const;
+  // Whether those were the arguments of the latest bind_volume() on any host. Also true for 1 of 4,093 others.
+  [[nodiscard]] bool is_bound_to(std::string_view volume_id, uint64_t rollback_id) const;
   // Call when the front end is about to read the dirty log for the last time, or no longer needs it.
   void end_logging();
   // Makes has_unsynchronized_log() true for every later device, so that a refusal migrates with the guest.

@@ -6,7 +6,7 @@ import socket
 import nbd
 import pytest
 
-from harness.blocks import MIB, make_block, make_blocks, poll_requests, read_blocks, write_blocks
+from harness.blocks import BLOCK_BYTES, MIB, make_block, make_blocks, poll_requests, read_blocks, write_blocks
 from harness.fleet import Fleet
 
 
@@ -34,6 +34,23 @@ def test_write_of_a_closed_socket(loopback_fleet: Fleet, has_later_write: bool) 
     fleet.resume_processes("gateway")
     # A later connection of the first gateway waits for the closed one.
     assert read_blocks(fleet.connect_volume(export_name), [0]) == {0: 3 if has_later_write else 2}
+
+
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_write_of_a_closed_socket_follows_an_earlier_writer(loopback_fleet: Fleet, thread_count: int) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(rack_count=3)
+    export_name = fleet.create_volume("db")
+    fleet.add_gateway("second", name="second", threads=thread_count)
+    assert write_blocks(fleet.connect_volume(export_name), 1, [0]) == {0: 1}
+    handle = fleet.connect_volume(export_name, "second")
+    fleet.pause_processes("second")
+    for index in range(2):
+        handle.aio_pwrite(make_block(2, index * BLOCK_BYTES), index * BLOCK_BYTES)
+    handle.aio_disconnect()
+    shut_down_socket(handle, socket.SHUT_RDWR)
+    fleet.resume_processes("second")
+    assert read_blocks(fleet.connect_volume(export_name, "second"), [0, BLOCK_BYTES]) == {0: 2, BLOCK_BYTES: 2}
 
 
 def test_client_that_awaits_its_reply_overwrites_another_gateway(loopback_fleet: Fleet) -> None:

@@ -4,6 +4,7 @@ import errno
 import mmap
 import os
 import struct
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -229,23 +230,54 @@ def test_idle_migrated_guest_is_refused_after_a_rollback(fleet: Fleet, guest: Fr
     assert run_write(migrated, b"b") == STATUS_IO_ERROR
 
 
-@pytest.mark.parametrize(
-    "has_reconnected",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the rollback's ID does not migrate"))],
-)
-def test_guest_from_before_a_rollback_is_refused_after_a_migration(
-    fleet: Fleet, guest: FrontEnd, has_reconnected: bool
+def test_guest_that_has_reconnected_after_a_rollback_is_refused_after_a_migration(
+    fleet: Fleet, guest: FrontEnd
 ) -> None:
     fleet.cli.run("snapshot", "create", f"{VOLUME}@first")
     guest.socket.close()
     wait_until(lambda: fleet.cli.run("volume", "rollback", f"{VOLUME}@first"), "the rollback")
-    if has_reconnected:
-        guest.start_device(get_path(fleet, "source"))
-        guest.get_capacity_bytes()
-        guest.stop_device()
+    guest.start_device(get_path(fleet, "source"))
+    guest.get_capacity_bytes()
+    guest.stop_device()
     migrated = guest.copy_guest()
     migrated.start_device(get_path(fleet, "destination"))
     assert run_write(migrated, b"b") == STATUS_IO_ERROR
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_guest_from_before_a_rollback_is_refused_after_a_migration(
+    fleet: Fleet, stack: ExitStack, guest: FrontEnd, is_paused: bool
+) -> None:
+    fleet.cli.run("snapshot", "create", f"{VOLUME}@first")
+    if is_paused:
+        guest.stop_device()
+    fleet.kill_processes("source")
+    wait_until(lambda: fleet.cli.run("volume", "rollback", f"{VOLUME}@first"), "the rollback", timeout_s=60)
+    migrated = guest.copy_guest()
+    migrated.start_device(get_path(fleet, "destination"))
+    assert run_write(migrated, b"b") == STATUS_IO_ERROR
+    migrated.socket.close()
+    assert read_first_byte(fleet) == b"a"
+
+    # A later guest migrates although the first gateway is still refused.
+    later = FrontEnd(stack)
+    later.start_device(get_path(fleet, "destination"))
+    assert run_write(later, b"c") == 0
+    later.stop_device()
+    later.socket.close()
+    later = later.copy_guest()
+    later.start_device(get_path(fleet, "destination"))
+    assert run_write(later, b"d") == 0
+
+
+def test_saved_guest_is_restored_together_with_its_snapshot(fleet: Fleet, guest: FrontEnd) -> None:
+    guest.stop_device()
+    fleet.cli.run("snapshot", "create", f"{VOLUME}@first")
+    guest.socket.close()
+    wait_until(lambda: fleet.cli.run("volume", "rollback", f"{VOLUME}@first"), "the rollback")
+    restored = guest.copy_guest()
+    restored.start_device(get_path(fleet, "destination"))
+    assert run_write(restored, b"b") == 0
 
 
 def test_destination_does_not_repeat_a_write_that_the_source_has_run(fleet: Fleet, guest: FrontEnd) -> None:
@@ -329,12 +361,20 @@ def test_clients_of_one_gateway_exclude_each_other(fleet: Fleet, stack: ExitStac
     assert run_write(second, b"e") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="NBD does not identify its clients")
 def test_nbd_clients_of_one_gateway_exclude_each_other(fleet: Fleet) -> None:
     fleet.cli.run("volume", "set", VOLUME, "--exclusive")
-    first = fleet.connect_volume(VOLUME, "source")
-    first.pwrite(b"a" * BLOCK_BYTES, 0)
-    expect_nbd_refusal(fleet, "source")
+    connections = [fleet.connect_volume(VOLUME, "source") for _ in range(2)]
+    for connection in connections:
+        connection.pwrite(b"a" * BLOCK_BYTES, 0)
+    command = ["qemu-io", "--format=raw", "--cmd=write -P 0x62 0 4096", connections[0].get_uri()]
+    assert "Operation not permitted" in subprocess.run(command, capture_output=True, text=True, check=False).stdout
+    assert read_first_byte(fleet) == b"a"
+    for connection in connections:
+        connection.pwrite(b"a" * BLOCK_BYTES, 0)
+        connection.shutdown()
+    subprocess.run(command, check=True)
+    assert read_first_byte(fleet) == b"b"
+    wait_until(lambda: not get_holder(fleet), "the end of the claim")
 
 
 def test_gateways_of_one_name_exclude_each_other(fleet: Fleet) -> None:

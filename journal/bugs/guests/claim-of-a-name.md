@@ -8,8 +8,7 @@ volume was free.
 **Fix.** A claim also has the gateway's persistent identifier and the client's. The gateway decides between its own
 clients. A guest keeps its refusal in its inflight region.
 
-**Cost.** A gateway that loses its state directory needs `volume release` for the claims of its NBD clients. NBD
-connections of one gateway still count as one client, because a client may open several. A claim from 0.5.0 names its
+**Cost.** A gateway that loses its state directory needs `volume release` for the claims of its NBD clients. A claim from 0.5.0 names its
 guest only after that guest's next write.
 
 **Test.** `test_guest_migration.py`: `test_gateways_of_one_name_exclude_each_other`,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/test_hooks.h"
 
 namespace fedpool::client {
@@ -36,7 +37,9 @@ WriterClaim::WriterClaim(PoolSession& pool, VolumeId volume_id)
 void WriterClaim::merge_record(const proto::WriterRecord& reported) {
   replication::merge_writer_record(record_, reported);
   rollback_gate_.record_rollback(record_.rollback());
-  if (!record_.has_holder()) nbd_state_ = ClaimState::kNew;
+  if (record_.has_holder()) return;
+  nbd_state_ = ClaimState::kNew;
+  nbd_holder_name_.reset();
 }
 
 bool WriterClaim::is_held_by_gateway() const {
@@ -53,12 +56,18 @@ bool WriterClaim::holds_volume(const RequestOrigin& origin) const {
   const Claimant& claimant = guest != nullptr ? *guest : nbd_claimant_;
   const uint64_t holder_id = record_.identity().claimant_id();
   return !record_.is_retained() && !may_have_yielded_ && is_held_by_gateway() &&
+         (guest != nullptr || nbd_holder_name_ == origin.get_client_name()) &&
          *claimant.state != ClaimState::kRefused && (holder_id == claimant.id || holder_id == 0);
+}
+
+bool WriterClaim::has_nbd_writer() const {
+  if (nbd_holder_name_) return nbd_clients_.contains(*nbd_holder_name_);
+  return std::ranges::any_of(nbd_clients_, [](const auto& entry) { return !entry.second.is_refused; });
 }
 
 const Claimant* WriterClaim::find_connected_holder() const {
   const uint64_t holder_id = record_.identity().claimant_id();
-  if (holder_id <= kNbdClaimantId && writer_count_ > 0) return &nbd_claimant_;
+  if (holder_id <= kNbdClaimantId && has_nbd_writer()) return &nbd_claimant_;
   const Claimant* holder = nullptr;
   for (const Claimant& guest : guests_) {
     if (guest.id != 0 && guest.id == holder_id) return &guest;
@@ -87,7 +96,42 @@ Status WriterClaim::check_local_holder(const Claimant& claimant) const {
       fmt::format("the exclusive volume is held by another client of gateway {}; stop that client", gateway_name_));
 }
 
+Task<Status> WriterClaim::select_nbd_client(std::string client_name, TimePoint deadline) {
+  const TimePoint refusal_time = runtime_.get_time() + kHandoverTimeout;
+  for (; record_.has_holder() && nbd_holder_name_ != client_name; co_await sleep_for(runtime_, kMinClaimInterval)) {
+    const TimePoint now = runtime_.get_time();
+    const auto client = nbd_clients_.find(client_name);
+    if (now >= refusal_time || (client != nbd_clients_.end() && client->second.is_refused)) {
+      if (client != nbd_clients_.end()) client->second.is_refused = true;
+      co_return absl::PermissionDeniedError(fmt::format(
+          "the exclusive volume is or was held by another client of gateway {}; stop one of them", gateway_name_));
+    }
+    if (!nbd_holder_name_ || (!has_nbd_writer() && now >= reconnection_deadline_)) {
+      nbd_holder_name_ = std::move(client_name);
+      if (client != nbd_clients_.end()) finished_ids_.erase(kNbdClaimantId);
+      break;
+    }
+    if (now >= deadline) co_return absl::DeadlineExceededError("another client holds the exclusive volume");
+  }
+  co_return absl::OkStatus();
+}
+
 Task<Status> WriterClaim::acquire_volume(const RequestOrigin& origin, TimePoint deadline) {
+  if (origin.find_claimant() != nullptr) co_return co_await claim_volume(origin, deadline);
+  const std::string client_name(origin.get_client_name());
+  while (!may_write(origin)) {
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await select_nbd_client(client_name, deadline));
+    const Status status = co_await claim_volume(origin, deadline);
+    // A client that has never been the holder excludes no later one.
+    if (absl::IsPermissionDenied(status) && nbd_state_ != ClaimState::kHolder && nbd_holder_name_ == client_name)
+      nbd_holder_name_.reset();
+    FEDPOOL_CO_RETURN_IF_ERROR(status);
+  }
+  co_return absl::OkStatus();
+}
+
+// Also succeeds once another NBD client than that of `origin` uses the claim.
+Task<Status> WriterClaim::claim_volume(const RequestOrigin& origin, TimePoint deadline) {
   const Mutex::Guard lock = co_await claim_queue_.lock();
   Claimant* const guest = origin.find_claimant();
   Claimant& claimant = guest != nullptr ? *guest : nbd_claimant_;
@@ -96,6 +140,7 @@ Task<Status> WriterClaim::acquire_volume(const RequestOrigin& origin, TimePoint 
   std::optional<TimePoint> refusal_time = claimant.refusal_time;
   for (Duration interval = kMinClaimInterval; !may_write(origin);
        interval = std::min(2 * interval, kMaxClaimInterval)) {
+    if (guest == nullptr && record_.has_holder() && nbd_holder_name_ != origin.get_client_name()) break;
     if (*claimant.state == ClaimState::kRefused)
       co_return absl::PermissionDeniedError("the guest was refused the exclusive volume before; restart it");
     // Another host may have written since, so the client's caches are outdated. The manager decides for a guest.
@@ -138,22 +183,29 @@ Task<Status> WriterClaim::acquire_volume(const RequestOrigin& origin, TimePoint 
 void WriterClaim::record_exclusive_write(const RequestOrigin& origin) {
   Claimant* const guest = origin.find_claimant();
   if (guest == nullptr) {
-    nbd_state_ = writer_count_ > 0 ? ClaimState::kHolder : ClaimState::kNew;
+    nbd_state_ = has_nbd_writer() ? ClaimState::kHolder : ClaimState::kNew;
   } else if (*guest->state < ClaimState::kHolder) {
     *guest->state = ClaimState::kHolder;
     if (record_.identity().claimant_id() == 0) start_report();  // Names the guest in a claim of 0.5.0.
   }
 }
 
-void WriterClaim::add_writer() {
-  ++writer_count_;
+void WriterClaim::add_writer(std::string_view client_name) {
+  ++nbd_clients_[std::string(client_name)].writer_count;
   nbd_claimant_.refusal_time.reset();
   finished_ids_.erase(kNbdClaimantId);
 }
 
-void WriterClaim::remove_writer(bool has_finished) {
-  if (--writer_count_ > 0) return;
-  if (has_finished) nbd_state_ = ClaimState::kNew;
+void WriterClaim::remove_writer(std::string_view client_name, bool has_finished) {
+  const auto client = nbd_clients_.find(client_name);
+  FEDPOOL_CHECK(client != nbd_clients_.end(), "client_name={} has no writer", client_name);
+  if (--client->second.writer_count > 0) return;
+  nbd_clients_.erase(client);
+  if (nbd_holder_name_ ? *nbd_holder_name_ != client_name : has_nbd_writer()) return;
+  if (has_finished) {
+    nbd_state_ = ClaimState::kNew;
+    nbd_holder_name_.reset();
+  }
   record_departure(kNbdClaimantId, has_finished);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -35,8 +36,8 @@ class WriterClaim {
   // Call when a write that was sent to an exclusive volume succeeds.
   void record_exclusive_write(const RequestOrigin& origin);
   // See Volume.
-  void add_writer();
-  void remove_writer(bool has_finished);
+  void add_writer(std::string_view client_name);
+  void remove_writer(std::string_view client_name, bool has_finished);
   void update_guest(Claimant& guest);
   void remove_guest(Claimant& guest, bool has_finished);
   // Whether the manager has yet to learn that the holder has finished, stopped or resumed.
@@ -45,6 +46,16 @@ class WriterClaim {
  private:
   using Request = proto::ChangeWriterRequest;
 
+  struct NbdClient {
+    size_t writer_count = 0;  // Of its connections.
+    bool is_refused = false;  // Another NBD client was the holder, so its caches are outdated.
+  };
+
+  // Whether the NBD client that uses the claim is connected, or any that may do so.
+  [[nodiscard]] bool has_nbd_writer() const;
+  // Makes the client the one that uses the claim, once the previous one has ended.
+  Task<Status> select_nbd_client(std::string client_name, TimePoint deadline);
+  Task<Status> claim_volume(const RequestOrigin& origin, TimePoint deadline);
   [[nodiscard]] bool holds_volume(const RequestOrigin& origin) const;
   [[nodiscard]] bool is_held_by_gateway() const;
   // These two require is_held_by_gateway().
@@ -68,7 +79,8 @@ class WriterClaim {
   Claimant nbd_claimant_;
   uint64_t sent_claim_count_ = 0;
   uint64_t decided_claim_count_ = 0;  // The later ones may still be committed.
-  size_t writer_count_ = 0;           // Of NBD connections.
+  std::map<std::string, NbdClient, std::less<>> nbd_clients_;
+  std::optional<std::string> nbd_holder_name_;  // Of the client that uses the claim, until it has finished.
   IntrusiveList<Claimant> guests_;
   std::set<uint64_t> finished_ids_;  // Of the claimants that have finished since the last complete report.
   TimePoint reconnection_deadline_;

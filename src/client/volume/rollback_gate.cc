@@ -13,6 +13,7 @@ namespace fedpool::client {
 void RollbackGate::record_rollback(const proto::VolumeRollback& rollback) {
   rollback_id_ = rollback.rollback_id();
   is_refused_ = std::ranges::count(rollback.refused_gateways(), gateway_name_) > 0;
+  is_any_refused_ = !rollback.refused_gateways().empty();
   is_in_progress_ = replication::is_in_progress(rollback);
   is_copying_ = rollback.state() == proto::VolumeRollback::COPYING;
 }
@@ -20,6 +21,7 @@ void RollbackGate::record_rollback(const proto::VolumeRollback& rollback) {
 void RollbackGate::set_attached(bool is_attached) {
   is_attached_ = is_attached;
   served_rollback_id_.reset();
+  migrated_rollback_id_ = UINT64_MAX;
 }
 
 Status RollbackGate::resume_client(uint64_t served_rollback_id) {
@@ -27,6 +29,14 @@ Status RollbackGate::resume_client(uint64_t served_rollback_id) {
     return absl::PermissionDeniedError("the volume was rolled back while the client was disconnected; restart it");
   }
   served_rollback_id_ = std::min(served_rollback_id, served_rollback_id_.value_or(served_rollback_id));
+  return absl::OkStatus();
+}
+
+Status RollbackGate::resume_migrated_client(uint64_t min_rollback_id) {
+  if (is_any_refused_ && rollback_id_ > min_rollback_id)
+    return absl::PermissionDeniedError("the volume was rolled back before the guest migrated; restart it");
+  // This gateway's record may be outdated until the next fence.
+  migrated_rollback_id_ = std::min(migrated_rollback_id_, std::max(min_rollback_id, rollback_id_));
   return absl::OkStatus();
 }
 
@@ -39,7 +49,8 @@ Status RollbackGate::check_request(uint64_t rollback_id) const {
     return absl::FailedPreconditionError(fmt::format("rollback_id={} has ended", rollback_id));
   }
   // The manager knows of no client whose gateway was silent, or that attached at the last moment.
-  if (served_rollback_id_ && rollback_id_ > *served_rollback_id_) {
+  if ((served_rollback_id_ && rollback_id_ > *served_rollback_id_) ||
+      (is_any_refused_ && rollback_id_ > migrated_rollback_id_)) {
     return absl::PermissionDeniedError(
         "the volume was rolled back while it was attached; stop all its clients on this host");
   }

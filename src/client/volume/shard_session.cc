@@ -423,6 +423,12 @@ Task<Status> ShardSession::store_registration(Ownership& ownership, PersistentWr
   co_return status;
 }
 
+Task<> ShardSession::observe_writers(TimePoint deadline) {
+  if (!is_write_quorum_reachable()) co_return;
+  const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline);
+  if (admission.ok() && admission->ownership->registers_writers()) writers_.observe_epoch(*admission->ownership);
+}
+
 Task<Status> ShardSession::register_writer(PersistentWriter& writer, TimePoint deadline) {
   if (!is_write_quorum_reachable()) co_return make_write_quorum_error(*locator_.get_route());
   const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline, /*is_write=*/true);

@@ -50,6 +50,8 @@ class ShardSession {
   // As write_blocks() without data. Divides a range whose former contents a snapshot needs.
   Task<Status> write_zeroes(BlockRange blocks, RequestOptions options, const RequestOrigin& origin,
                             WriteRequest* request = nullptr);
+  // See Volume::observe_writers().
+  Task<> observe_writers(TimePoint deadline);
   // Registers a writer ahead of its writes.
   Task<Status> register_writer(PersistentWriter& writer, TimePoint deadline);
   // If true, `blocks` had never been written at an instant during the call. False may also mean that this is unknown.

@@ -210,6 +210,21 @@ Task<> StripedVolume::acquire_range(uint64_t offset, uint64_t length, TimePoint 
   });
 }
 
+Task<uint64_t> StripedVolume::observe_writers() {
+  if (is_map_lost_ || !pool_->get_endpoint().is_version_gate_open()) co_return 0;
+  const ScopedIncrement in_progress(request_count_);
+  const TimePoint deadline = pool_->get_runtime().get_time() + kHandoverTimeout * 3 / 2;
+  const std::vector<ShardRange> ranges = map_.map_range(get_covering_blocks(0, get_size_bytes()));
+  uint64_t fence_count = 0;
+  co_await run_in_parallel(pool_->get_runtime(), ranges.size(), kMaxConcurrentProbes, [&](size_t index) -> Task<> {
+    const Result<ShardSession*> session = co_await sessions_.open_session(ranges[index].shard_index, deadline);
+    if (!session.ok()) co_return;
+    co_await (*session)->observe_writers(deadline);
+    fence_count = (*session)->get_locator().get_pool().gateway.fence_count;
+  });
+  co_return fence_count;
+}
+
 Task<Status> StripedVolume::write_part(WriteRequest& request, uint64_t offset, uint64_t length, Buffer data,
                                        const RequestOrigin& origin) {
   request.start_part(offset);

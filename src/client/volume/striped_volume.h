@@ -60,12 +60,22 @@ class StripedVolume final : public Volume, public MapHolder {
   Status resume_client(uint64_t served_rollback_id) override {
     return get_claim().get_rollback_gate().resume_client(served_rollback_id);
   }
-  void record_interruption() override { get_reporter().record_interruption(volume_id_); }
-  void add_writer() override {
-    if (connection_count_ > 0) get_reporter().record_writer(volume_id_);
-    get_claim().add_writer();
+  Status resume_migrated_client(uint64_t min_rollback_id) override {
+    return get_claim().get_rollback_gate().resume_migrated_client(min_rollback_id);
   }
-  void remove_writer(bool has_finished) override { get_claim().remove_writer(has_finished); }
+  [[nodiscard]] KnownRollback get_known_rollback() override {
+    const proto::VolumeRollback& rollback = get_claim().get_record().rollback();
+    return {rollback.rollback_id(), !rollback.refused_gateways().empty()};
+  }
+  Task<uint64_t> observe_writers() override;
+  void record_interruption() override { get_reporter().record_interruption(volume_id_); }
+  void add_writer(std::string_view client_name) override {
+    if (connection_count_ > 0) get_reporter().record_writer(volume_id_);
+    get_claim().add_writer(client_name);
+  }
+  void remove_writer(std::string_view client_name, bool has_finished) override {
+    get_claim().remove_writer(client_name, has_finished);
+  }
   void update_guest(Claimant& guest) override {
     if (guest.activity == proto::ExclusiveState::RUNNING) get_reporter().record_writer(volume_id_);
     get_claim().update_guest(guest);

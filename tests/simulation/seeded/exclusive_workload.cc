@@ -37,7 +37,7 @@ Task<> ExclusiveWorkload::run_client(SimulatedGateway& gateway) {
     const auto volume = co_await gateway.get_catalog().open_volume({pool_name_, kVolumeName});
     if (!volume.ok()) continue;
     if (random_.draw_bool(0.3)) (co_await read_blocks(**volume)).IgnoreError();
-    (*volume)->add_writer();
+    (*volume)->add_writer("");
     std::optional<uint64_t> previous_number;  // write_count_ at this connection's latest acknowledgment.
     for (uint64_t count = draw_between(random_, 1, 30); count > 0; --count) {
       const auto is_interleaved = [&](const auto& entry) {
@@ -50,7 +50,7 @@ Task<> ExclusiveWorkload::run_client(SimulatedGateway& gateway) {
       }
       co_await sleep_for(process, draw_log_uniform(random_, 1ms, 1s));
     }
-    (*volume)->remove_writer(/*has_finished=*/true);
+    (*volume)->remove_writer("", /*has_finished=*/true);
   }
 }
 

@@ -209,7 +209,7 @@ TEST_F(Clones, AreFlattenedAcrossAChangeOfManagerWhileAnotherHostHoldsThem) {
   proto::VolumeSettings settings;
   settings.set_is_exclusive(true);
   ASSERT_OK(cluster.run_task(admin.set_volume("db", "a", settings)));
-  open_volume("a").add_writer();
+  open_volume("a").add_writer("");
   write_bytes("a", 5, kMiB, 2);
   const auto get_holder = [&] { return cluster.run_task(admin.get_volume("db", "a"))->exclusive.value().holder(); };
   const std::string holder = get_holder();

@@ -172,11 +172,11 @@ TEST_F(Encryption, UnusedVolumeDropsItsKeyWhileNoManagerTakesItsClaimBack) {
   SimulatedGateway& gateway = cluster_.get_gateways()[0];
   {
     const auto volume = cluster_.run_task(gateway.get_catalog().open_volume({"db", kDefaultVolumeName})).value();
-    volume->add_writer();
+    volume->add_writer("");
     const TenantConnection connection;
     ASSERT_OK(cluster_.run_task(volume->write(0, Buffer::copy_from(make_block(1)), connection)));
     cluster_.get_network().isolate({&gateway.get_process()});
-    volume->remove_writer(/*has_finished=*/true);
+    volume->remove_writer("", /*has_finished=*/true);
   }
   cluster_.advance_time(2min);
   cluster_.get_network().heal_all();

@@ -87,16 +87,16 @@ TEST_F(ExclusiveVolume, MembersRefuseGatewayThatHasMissedTheSetting) {
 }
 
 TEST_F(ExclusiveVolume, PassesToWaitingGatewayAfterLastWriterFinishes) {
-  get_volume(0).add_writer();
+  get_volume(0).add_writer("");
   ASSERT_OK(write_byte(0, 1));
-  get_volume(0).remove_writer(/*has_finished=*/false);
+  get_volume(0).remove_writer("", /*has_finished=*/false);
   expect_first_gateway_holds();
-  get_volume(0).add_writer();
-  get_volume(1).add_writer();
+  get_volume(0).add_writer("");
+  get_volume(1).add_writer("");
   client::Volume& source = get_volume(0);
   get_gateway(0).get_tasks().spawn([&]() -> Task<> {
     co_await sleep_for(get_gateway(0).get_process(), 3s);
-    source.remove_writer(/*has_finished=*/true);
+    source.remove_writer("", /*has_finished=*/true);
   });
   EXPECT_OK(write_byte(1, 2));
   EXPECT_THAT(write_byte(0, 3), has_error(StatusCode::kPermissionDenied, "held by gateway gateway-1"));
@@ -104,11 +104,11 @@ TEST_F(ExclusiveVolume, PassesToWaitingGatewayAfterLastWriterFinishes) {
 
 TEST_F(ExclusiveVolume, PassesOnFromGatewayThatCannotReachTheManager) {
   get_volume(0).add_connection();
-  get_volume(0).add_writer();
+  get_volume(0).add_writer("");
   ASSERT_OK(write_byte(0, 1));
   cluster_.get_network().partition({&get_gateway(0).get_process()}, {&cluster_.find_manager(pool_id_)->get_process()});
   cluster_.advance_time(20s);
-  get_volume(0).remove_writer(/*has_finished=*/true);
+  get_volume(0).remove_writer("", /*has_finished=*/true);
   EXPECT_OK(write_byte(1, 2));
 }
 
@@ -127,7 +127,7 @@ TEST_F(ExclusiveVolume, KeepsHolderThroughRestartsAndMoves) {
 }
 
 TEST_F(ExclusiveVolume, KeepsHolderWithoutManagerAndThroughRecovery) {
-  get_volume(0).add_writer();
+  get_volume(0).add_writer("");
   ASSERT_OK(write_byte(0, 1));
   cluster_.advance_time(2s);
   const proto::PoolLayout layout = cluster_.get_pool_layout(pool_id_);
@@ -141,9 +141,9 @@ TEST_F(ExclusiveVolume, KeepsHolderWithoutManagerAndThroughRecovery) {
   }
   cluster_.advance_time(10s);
   ASSERT_EQ(cluster_.find_manager(pool_id_), nullptr);
-  get_volume(0).remove_writer(/*has_finished=*/true);
+  get_volume(0).remove_writer("", /*has_finished=*/true);
   cluster_.advance_time(10s);
-  get_volume(0).add_writer();
+  get_volume(0).add_writer("");
   EXPECT_OK(write_byte(0, 2));
   get_gateway(0).crash();
   get_gateway(0).start();
@@ -155,7 +155,7 @@ TEST_F(ExclusiveVolume, KeepsHolderWithoutManagerAndThroughRecovery) {
 }
 
 TEST_F(ExclusiveVolume, ReleasedGatewayStaysRefusedUntilCancellationAndNewClient) {
-  get_volume(0).add_writer();
+  get_volume(0).add_writer("");
   ASSERT_OK(write_byte(0, 1));
   get_gateway(0).get_process().pause();
   ASSERT_OK(release_volume("gateway-0"));

@@ -29,7 +29,7 @@ struct Machine {
     queue = std::make_unique<Virtqueue>(memory, kQueueSize, has_event_index);
     EXPECT_TRUE(queue->map_rings(driver.get_ring_addresses()).ok());
     queue->recover_chains();
-    EXPECT_TRUE(queue->bind_volume("5f0c9a7e31d4b286-1"));
+    queue->bind_volume("5f0c9a7e31d4b286-1", 0);
   }
 
   void add_request(uint16_t head) {
@@ -91,8 +91,13 @@ TEST(Virtqueue, RecoversStartedRequestsFirst) {
 
 TEST(Virtqueue, TellsTheVolumesOfAPoolApart) {
   const Machine machine;
-  for (int volume_id = 2; volume_id < 1000; ++volume_id)
-    EXPECT_FALSE(machine.queue->bind_volume("5f0c9a7e31d4b286-" + std::to_string(volume_id))) << volume_id;
+  for (int volume_id = 1; volume_id < 1000; ++volume_id) {
+    for (const uint64_t rollback_id : {0, 1, 2044, 2045, 4093}) {
+      EXPECT_EQ(machine.queue->is_bound_to("5f0c9a7e31d4b286-" + std::to_string(volume_id), rollback_id),
+                volume_id == 1 && rollback_id == 0)
+          << volume_id << " " << rollback_id;
+    }
+  }
 }
 
 TEST(Virtqueue, RefusesAHeadThatIsInFlight) {

@@ -1,0 +1,14 @@
+# A write before NBD_CMD_DISC was dropped because of a client that had long ended
+
+- **Found by:** a model-run tester. It came with the [last-writer record](../../last-writer.md).
+- **Symptom:** A client connected, sent writes and `NBD_CMD_DISC`, and closed. They were dropped if another gateway had written the shard before.
+- **Cause:** The gateway first saw the other writer at its own fence, after the close, and had to assume the worse order.
+- **Fix:** The gateway fences the volume's shards before the last reply of the handshake. The thread that serves the volume now
+  sends that reply. What those fences find precedes every write of the connection.
+- **Rejected:** The age of the last write, as the members measure it, would rest on clocks. The manager's list of attachments is a
+  hint. A probe without a fence leaves the other gateway free to zero unwritten blocks, which stores nothing.
+- **Cost:** The fences of the first requests move into the handshake, also for shards that the client never uses. A connection deposes
+  another gateway once. The handshake waits up to 1.5 s for a shard that does not answer. Requests are unchanged.
+- **What remains:** Another gateway writes the block, or any block of its shard if this one was never written, while the connection is open.
+  The gateway cannot tell whether that preceded the close. The same holds for a shard that was down during the handshake.
+- **Test:** `test_write_of_a_closed_socket_follows_an_earlier_writer`.

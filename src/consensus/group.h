@@ -95,8 +95,9 @@ class Group {
   // unknown.
 
   // Returns the result of apply_command(). Commands are applied in the order in which the tasks started. Fails with
-  // kResourceExhausted, and has no effect, if the command exceeds get_max_command_bytes().
-  virtual Task<Result<std::string>> propose_command(std::string command) = 0;
+  // kResourceExhausted, and has no effect, if the command exceeds get_max_command_bytes(). With `is_deferrable`,
+  // the followers learn of the commit, and apply the command, only with the next entry or heartbeat.
+  virtual Task<Result<std::string>> propose_command(std::string command, bool is_deferrable = false) = 0;
   // Returns once the state machine includes every command that was committed before the call. Writes nothing.
   virtual Task<Status> confirm_leadership() = 0;
   // Returns once no change of the voters is in progress or due.

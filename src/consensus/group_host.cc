@@ -1,5 +1,7 @@
 #include "consensus/group_host.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <ranges>
 #include <set>
 
@@ -18,6 +20,8 @@ using DeliverRequest = proto::DeliverRaftMessageRequest;
 constexpr Duration kStorageRetryDelay = 2s;
 constexpr Duration kTransferTimeout = 500ms;
 constexpr Duration kTransferPollInterval = 5ms;
+// Well below rpc::kCallTimeout. A later reply is a call of its own.
+constexpr Duration kReplyTimeout = 250ms;
 constexpr int kMaxTombstoneCount = 1024;
 constexpr std::string_view kTombstonesKey = "consensus/tombstones";
 
@@ -208,12 +212,20 @@ class Host final : public GroupHost, private ReplicaOwner {
     request.set_group_id(to_number(replica.get_id()));
     request.set_group_kind(to_number(replica.get_kind()));
     *request.mutable_message() = std::move(message.message);
+    const auto pending = pending_replies_.find({replica.get_id(), get_server_id(message.recipient)});
+    if (request.message().has_append_reply() && pending != pending_replies_.end() && !pending->second.reply) {
+      pending->second.reply = std::move(request);
+      return pending->second.completed.notify_all();
+    }
+    FEDPOOL_COVER("consensus.message_call");
+    request.set_accepts_reply(request.message().has_append());
     tasks_.spawn(await_delivery(replica.get_id(), get_server_id(message.recipient),
                                 context_.endpoint.call(message.recipient.address(), request)));
   }
 
   Task<> await_delivery(GroupId group_id, ServerId recipient_id, Task<Result<DeliverRequest::Response>> call) {
     const auto response = co_await call;
+    if (response.ok() && response->has_reply()) deliver_message(response->reply()).IgnoreError();
     GroupReplica* replica = find_replica(group_id);
     if (!response.ok() || replica == nullptr) co_return;
     if (response->has_free_metadata_bytes()) replica->record_free_bytes(recipient_id, response->free_metadata_bytes());
@@ -221,13 +233,25 @@ class Host final : public GroupHost, private ReplicaOwner {
   }
 
   Task<Result<DeliverRequest::Response>> handle_delivery(DeliverRequest request) {
+    Result<DeliverRequest::Response> response = deliver_message(request);
+    if (!response.ok() || response->is_destroyed() || !request.accepts_reply()) co_return response;
+    const auto [pending, is_new] = pending_replies_.try_emplace(
+        {GroupId{request.group_id()}, get_server_id(request.message().sender())}, context_.runtime);
+    if (!is_new) co_return response;
+    const absl::Cleanup erase_pending = [&] { pending_replies_.erase(pending); };
+    co_await pending->second.completed.wait_for(kReplyTimeout);
+    if (pending->second.reply) *response->mutable_reply() = *std::move(pending->second.reply);
+    co_return response;
+  }
+
+  Result<DeliverRequest::Response> deliver_message(const DeliverRequest& request) {
     const proto::ServerRef& sender = request.message().sender();
     const GroupId group_id{request.group_id()};
     const GroupKind kind{request.group_kind()};
     if (request.recipient_id() != context_.monitor.get_local_state().server.server_id() ||
         context_.membership.is_fenced(get_server_id(sender)) || !factories_.contains(kind) ||
         stopping_groups_.contains(group_id)) {
-      co_return absl::FailedPreconditionError("this server does not accept the Raft message");
+      return absl::FailedPreconditionError("this server does not accept the Raft message");
     }
     context_.monitor.report_contact(sender, Incarnation{request.sender_incarnation()});
     DeliverRequest::Response response;
@@ -240,7 +264,7 @@ class Host final : public GroupHost, private ReplicaOwner {
       // This server may also be a voter whose disk is older than the group.
       start_replica(group_id, kind).handle_message(message);
     }
-    co_return response;
+    return response;
   }
 
   Task<Result<proto::FindLeaderRequest::Response>> describe_replica(proto::FindLeaderRequest request) {
@@ -281,7 +305,16 @@ class Host final : public GroupHost, private ReplicaOwner {
     return tombstone == tombstones_.tombstones().end() ? Tombstone::default_instance() : *tombstone;
   }
 
+  // A call with an append that waits for the local replica's reply.
+  struct PendingReply {
+    explicit PendingReply(Scheduler& scheduler) : completed(scheduler) {}
+
+    Condition completed;
+    std::optional<DeliverRequest> reply;
+  };
+
   HostContext context_;
+  std::map<std::pair<GroupId, ServerId>, PendingReply> pending_replies_;  // By group and leader.
   std::map<GroupKind, StateMachineFactory> factories_;
   std::map<GroupId, std::unique_ptr<GroupReplica>> replicas_;
   // No replica of these groups may start, because their stored state is about to be deleted or loaded.

@@ -165,10 +165,10 @@ std::vector<proto::ServerRef> GroupReplica::get_voters() const {
   return voters;
 }
 
-Task<Result<std::string>> GroupReplica::propose_command(std::string command) {
+Task<Result<std::string>> GroupReplica::propose_command(std::string command, bool is_deferrable) {
   proto::RaftEntry entry;
   entry.set_command(std::move(command));
-  return propose_entry(leadership_, std::move(entry));
+  return propose_entry(leadership_, std::move(entry), is_deferrable);
 }
 
 void GroupReplica::set_preferred_voters(std::vector<proto::ServerRef> servers) {
@@ -181,14 +181,15 @@ bool GroupReplica::is_active(const LeadershipPtr& leadership) {
          leadership->replica->node_.get_term() == leadership->term;
 }
 
-Task<Result<std::string>> GroupReplica::propose_entry(LeadershipPtr leadership, proto::RaftEntry entry) {
+Task<Result<std::string>> GroupReplica::propose_entry(LeadershipPtr leadership, proto::RaftEntry entry,
+                                                      bool is_deferrable) {
   if (!is_active(leadership)) co_return make_not_leader_error();
   if (const uint64_t max_bytes = leadership->replica->get_max_command_bytes(); entry.command().size() > max_bytes) {
     co_return absl::ResourceExhaustedError(
         fmt::format("a command of {} bytes exceeds the {} bytes that the voters' free metadata space allows",
                     entry.command().size(), max_bytes));
   }
-  const uint64_t index = leadership->replica->node_.propose_entry(std::move(entry));
+  const uint64_t index = leadership->replica->node_.propose_entry(std::move(entry), is_deferrable);
   leadership->replica->iteration_timer_.post();
   std::optional<Result<std::string>>& result = leadership->results_by_index[index];
   const absl::Cleanup erase_result = [&] { leadership->results_by_index.erase(index); };

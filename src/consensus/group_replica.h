@@ -91,7 +91,7 @@ class GroupReplica final : public Group {
   [[nodiscard]] uint64_t get_max_command_bytes() const override;
   [[nodiscard]] bool is_replicated() const override;
 
-  Task<Result<std::string>> propose_command(std::string command) override;
+  Task<Result<std::string>> propose_command(std::string command, bool is_deferrable) override;
   Task<Status> confirm_leadership() override { return await_confirmation(leadership_); }
   Task<Status> wait_for_voters() override { return await_settled_voters(leadership_); }
   Task<Status> destroy_group() override { return propose_destruction(leadership_); }
@@ -111,7 +111,8 @@ class GroupReplica final : public Group {
   using LeadershipPtr = std::shared_ptr<Leadership>;
 
   static bool is_active(const LeadershipPtr& leadership);
-  static Task<Result<std::string>> propose_entry(LeadershipPtr leadership, proto::RaftEntry entry);
+  static Task<Result<std::string>> propose_entry(LeadershipPtr leadership, proto::RaftEntry entry,
+                                                 bool is_deferrable = false);
   static Task<Status> propose_destruction(LeadershipPtr leadership);
   static Task<Status> await_confirmation(LeadershipPtr leadership);
   static Task<Status> await_settled_voters(LeadershipPtr leadership);

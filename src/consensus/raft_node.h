@@ -97,8 +97,8 @@ class RaftNode {
 
   // The remaining methods require is_leader().
 
-  // Returns the index of `entry`, which must not be a config.
-  uint64_t propose_entry(proto::RaftEntry entry);
+  // Returns the index of `entry`, which must not be a config. See Group::propose_command() for `is_deferrable`.
+  uint64_t propose_entry(proto::RaftEntry entry, bool is_deferrable = false);
   // The leadership is confirmed as of this call once get_confirmed_sequence() reaches the result.
   uint64_t request_confirmation();
   [[nodiscard]] uint64_t get_confirmed_sequence() const;
@@ -216,6 +216,7 @@ class RaftNode {
   std::map<ServerId, Follower> followers_;
   std::vector<proto::ServerRef> requested_voters_;
   uint64_t requested_match_index_ = 0;
+  uint64_t urgent_index_ = 0;  // Of the last proposed entry that is not deferrable.
   uint64_t voter_request_sequence_ = 0;
   uint64_t sequence_ = 0;
   uint64_t requested_sequence_ = 0;

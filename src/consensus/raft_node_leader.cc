@@ -15,10 +15,11 @@ constexpr size_t kMaxAppendBytes = 32 * kKiB;
 
 }  // namespace
 
-uint64_t RaftNode::propose_entry(proto::RaftEntry entry) {
+uint64_t RaftNode::propose_entry(proto::RaftEntry entry, bool is_deferrable) {
   FEDPOOL_CHECK(is_leader(), "proposal on a server that does not lead term={}", get_term());
   entry.set_term(get_term());
   log_.append_entry(std::move(entry));
+  if (!is_deferrable) urgent_index_ = log_.get_last_index();
   return log_.get_last_index();
 }
 
@@ -105,7 +106,8 @@ TimePoint RaftNode::advance_leader() {
   TimePoint deadline = TimePoint::max();
   for (auto& [server_id, follower] : followers_) {
     const bool is_idle = follower.pending_sequence == 0;
-    const bool is_behind = follower.match_index < log_.get_last_index() || follower.commit_index < get_commit_index() ||
+    const bool is_behind = follower.match_index < log_.get_last_index() ||
+                           follower.commit_index < std::min(get_commit_index(), urgent_index_) ||
                            follower.acknowledged_sequence < requested_sequence_;
     // A retry has no payload, so that a slow follower does not receive a snapshot many times.
     if (now_ >= follower.send_time || (is_idle && is_behind)) send_append(follower, is_idle);

@@ -14,7 +14,9 @@ Task<Status> PoolLog::commit_command(CommandFactory make_command) {
     event.set_unix_time_ms(runtime_.get_wall_time().time_since_epoch() / 1ms);
     check_stop_point("before_" + event.kind());
   }
-  FEDPOOL_CO_RETURN_IF_ERROR((co_await group_.propose_command(command->SerializeAsString())).status());
+  // Gateways learn of a new config from the members, so no client waits for the followers to apply it.
+  const bool is_deferrable = !command->shards().empty() && !command->has_header() && command->volumes().empty();
+  FEDPOOL_CO_RETURN_IF_ERROR((co_await group_.propose_command(command->SerializeAsString(), is_deferrable)).status());
   for (const proto::PoolEvent& event : command->events()) {
     log_info("pool {}: {}", state_.get_header().name(), event.message());
     check_stop_point(event.kind());

@@ -222,6 +222,30 @@ proto::ShardConfig request_comparison(proto::ShardConfig config) {
 
 bool is_comparing(const proto::ShardConfig& config) { return config.comparison_number() == config.number(); }
 
+proto::ShardConfig request_replica_comparison(proto::ShardConfig config) {
+  const ShardQuorum quorum(config);
+  const MemberSet retained = quorum.get_replicas() & quorum.get_next_replicas();
+  const MemberSet rejoined = quorum.select_members(
+      [&](const ShardMember& member) { return member.joined_number() > config.converged_number(); });
+  // If a move only drops replicas, the remaining ones must read their blocks.
+  const bool only_drops_replicas = retained == quorum.get_next_replicas() && retained != quorum.get_replicas();
+  if (quorum.is_sync_quorum(retained) && (retained & rejoined).none() && !only_drops_replicas &&
+      !config.is_standby_leaving())
+    config.set_replica_comparison_number(config.number());
+  return config;
+}
+
+bool is_comparing_replicas(const proto::ShardConfig& config) {
+  return config.replica_comparison_number() == config.number();
+}
+
+MemberSet select_compared_members(const ShardQuorum& quorum) {
+  const proto::ShardConfig& config = quorum.get_config();
+  if (is_comparing(config)) return quorum.get_all();
+  if (!is_comparing_replicas(config)) return {};
+  return has_learners(config) ? quorum.get_next_replicas() & quorum.get_replicas() : quorum.get_next_replicas();
+}
+
 proto::ShardConfig set_standbys(proto::ShardConfig config, const MemberList& standbys) {
   config = renew_config(std::move(config));
   const auto is_retained = [&](int index) {

@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "replication/layout.pb.h"
+#include "replication/quorum.h"
 
 namespace fedpool::replication {
 
@@ -53,6 +54,13 @@ proto::ShardConfig assume_reboot(proto::ShardConfig config, GrantId grant_id);
 // comparison.
 proto::ShardConfig request_comparison(proto::ShardConfig config);
 bool is_comparing(const proto::ShardConfig& config);
+// As request_comparison(), for the next replicas. It has no effect unless their equal digests show that they would copy
+// nothing: the retained ones must be a majority that has not restarted since the convergence. A hand-over always
+// synchronizes.
+proto::ShardConfig request_replica_comparison(proto::ShardConfig config);
+bool is_comparing_replicas(const proto::ShardConfig& config);
+// Returns the members whose digests either comparison needs. Learners always synchronize.
+MemberSet select_compared_members(const ShardQuorum& quorum);
 
 // Replaces the standbys. Those that leave become former members, and a former standby may return. The first standby of
 // an even replica set is a voter, whose vote only hand_over_vote() passes on without a gap. A change of the first two

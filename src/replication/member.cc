@@ -40,6 +40,19 @@ void compute_digests(Member& member, ReplicaStatus& status) {
   }
 }
 
+// Whether a synchronization with sources that have the member's digests, and also satisfy this, would do nothing: it
+// would repeat no pass, store no commit state, and look below no write.
+bool is_comparable(Member& member) {
+  if (!member.is_current() || member.get_resumption_token() != 0 || !member.get_resumptions().entries().empty())
+    return false;
+  return std::ranges::all_of(member.list_stored_volumes(), [&](VolumeId volume_id) {
+    if (member.is_deleted(volume_id)) return true;
+    const CommitState& commit_state = member.get_volume_state(volume_id)->commit_state;
+    return !member.needs_seal_record(commit_state) && member.get_view(volume_id).list_uncommitted_writes().empty() &&
+           member.get_seal_space().load_record(volume_id) == member.make_seal_record(commit_state);
+  });
+}
+
 // Whether the manager relies on a report of the config, which a reboot must then not undo. Equal digests end a
 // comparison without any synchronization, and a possible clone is admitted once its original has no majority.
 bool needs_durable_report(const ShardQuorum& quorum) {
@@ -64,7 +77,9 @@ Member::Member(MemberContext& context, PoolId pool_id, GrantId grant_id)
       changed_(context.runtime),
       released_(context.runtime),
       epoch_record_(context.runtime, context.metadata, grant_id, [this] {
-        if (is_active() && needs_durable_report(*quorum_)) notify_change();
+        if (is_active() &&
+            (needs_durable_report(*quorum_) || (status_.seal_digest != 0 && !has_learners(get_config()))))
+          notify_change();
       }) {}
 
 void Member::apply_config(const proto::ShardConfig& config) {
@@ -156,7 +171,9 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, State sta
   status_.hidden_range.reset();
   if (!is_active()) unreadable_range_.reset();
   status_.block_digest = status_.seal_digest = 0;
-  if (is_active() && is_comparing(config) && running_writes_.empty()) compute_digests(*this, status_);
+  const bool can_compare = is_active() && running_writes_.empty();
+  awaits_comparison_ = can_compare && is_comparing_replicas(config) && !is_standby() && is_comparable(*this);
+  if (awaits_comparison_ || (can_compare && is_comparing(config))) compute_digests(*this, status_);
   released_.notify_all();
   notify_change();
 }
@@ -184,8 +201,8 @@ uint64_t Member::get_resumption_token() const {
 // A comparison needs no synchronization. Another incarnation or a copy of this disk may have reported one.
 bool Member::is_convergence_excluded() const {
   return state_ == State::kAdmitted && quorum_->get_next_replicas()[index_] &&
-         (status_.synced_number != config_number_ || has_learners(get_config())) && !is_comparing(get_config()) &&
-         Incarnation{get_entry().incarnation()} == context_.incarnation;
+         ((status_.synced_number != config_number_ && status_.seal_digest == 0) || has_learners(get_config())) &&
+         !is_comparing(get_config()) && Incarnation{get_entry().incarnation()} == context_.incarnation;
 }
 
 void Member::deactivate() { state_ = State::kDeactivated; }
@@ -210,6 +227,10 @@ void Member::mark_recovered() {
   if (state_ == State::kResumed) state_ = State::kAdmitted;
   resumption_record_.mark_recovered();
   notify_change();
+}
+
+void Member::cancel_comparison() {
+  if (std::exchange(awaits_comparison_, false)) wake_waiters();
 }
 
 void Member::report_hidden_blocks(VolumeId volume_id, BlockRange blocks) {
@@ -434,8 +455,10 @@ Task<Result<store::BlockData>> Member::read_blocks(shaper::IoClass io_class, Vol
 ReplicaStatus Member::get_status() const {
   ReplicaStatus status = status_;
   status.config_number = is_active() && !is_read_only() ? get_config().number() : 0;
-  if (is_active() && !epoch_record_.is_covered(get_base_epoch(config_number_)) && needs_durable_report(*quorum_)) {
-    status.config_number = 0;
+  if (is_active() && !epoch_record_.is_covered(get_base_epoch(config_number_))) {
+    if (needs_durable_report(*quorum_)) status.config_number = 0;
+    // Equal digests end a move with learners only in its promotion, which gives up nothing.
+    if (!has_learners(get_config())) status.seal_digest = 0;
   }
   // A convergence would release copies in other racks.
   if (is_in_other_rack_) status.synced_number = status.seal_digest = 0;

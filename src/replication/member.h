@@ -50,6 +50,7 @@ struct MemberContext {
 struct VolumeState {
   uint64_t epoch = 0;
   uint64_t owner_id = 0;
+  uint64_t owner_start_epoch = 0;    // The epoch in which owner_id last changed.
   uint64_t owner_gateway_id = 0;     // 0 unless the member has granted the owner's fence.
   rpc::LinkPtr owner_link;           // Null once the owner has released the epoch.
   uint64_t earlier_write_count = 0;  // Member::get_write_count() when the epoch began.
@@ -165,6 +166,9 @@ class Member {
   void mark_synced();
   // Whether the convergence of the present config needs that of this replica, and no process can have reported it.
   [[nodiscard]] bool is_convergence_excluded() const;
+  // Whether the replica postpones its synchronization, because of is_comparing_replicas().
+  [[nodiscard]] bool awaits_comparison() const { return awaits_comparison_; }
+  void cancel_comparison();
   // Keeps the first range until the next config or mark_synced().
   void report_hidden_blocks(VolumeId volume_id, BlockRange blocks);
   // Takes precedence over that range, until the next call.
@@ -264,6 +268,7 @@ class Member {
   // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
   bool is_standby_ = false;
   bool is_in_other_rack_ = false;
+  bool awaits_comparison_ = false;
   uint64_t config_number_ = 0;
   uint64_t inherited_epoch_ = context_.fences ? context_.fences->get_epoch(grant_id_) : 0;
   uint64_t min_epoch_ = inherited_epoch_;

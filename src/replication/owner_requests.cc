@@ -67,7 +67,10 @@ void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_
     member.remember_epoch(epoch);
   }
   state.epoch = epoch;
-  if (std::exchange(state.owner_id, owner_id) != owner_id) state.owner_gateway_id = 0;
+  if (std::exchange(state.owner_id, owner_id) != owner_id) {
+    state.owner_gateway_id = 0;
+    state.owner_start_epoch = epoch;
+  }
   if (state.owner_link != link) state.owner_link = link;
 }
 
@@ -466,6 +469,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   response.set_has_unstored_exceptions(state->has_unstored_exceptions());
   state->commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
+  response.set_owner_start_epoch(state->owner_start_epoch);
   response.set_resumption_token(member.get_resumption_token());
   const Result<ExtentList> tail = co_await read_tail(member, volume_id, request.first_tail_block());
   if (!tail.ok()) co_return tail.status();

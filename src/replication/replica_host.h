@@ -46,7 +46,7 @@ struct ReplicaStatus {
   std::optional<CorruptRange> hidden_range;
   std::vector<GrantId> searched_grant_ids;  // Members and salvage sources that can repair none of those.
   std::vector<GrantId> retained_grant_ids;  // Those of them that may do so later, as when a sector recovers.
-  // Both are 0 unless is_comparing() holds for the config, and describe the member when it received that config.
+  // Both are 0 unless the config requests a comparison, and describe the member when it received that config.
   uint64_t block_digest = 0;  // Of the versions in all volumes; 0 if there are none.
   uint64_t seal_digest = 0;   // Of their commit states without the watermarks; 0 if the member cannot be compared.
 

@@ -35,6 +35,7 @@ class SyncPass {
   }
 
   Task<Status> run_pass(VerificationProgress& progress) {
+    FEDPOOL_COVER("replication.sync_pass");
     co_await contact_sources();
     if (has_new_token_) co_return absl::AbortedError("a source may have rebooted since its answer");
     require_resumed_disks();
@@ -83,8 +84,10 @@ class SyncPass {
 
   Task<> contact_sources() {
     PeerMembers peers(member_.get_context().endpoint, member_.get_quorum());
+    const bool preserves_comparison = !select_compared_members(*sources_.quorum)[sources_.own_index];
     MemberCalls calls(runtime_, sources_.quorum->get_all().reset(sources_.own_index), [&](size_t index) -> Task<> {
-      const auto response = co_await peers.start_sync(index, member_.get_recovery_epoch(), member_.get_resumptions());
+      const auto response = co_await peers.start_sync(index, member_.get_recovery_epoch(), member_.get_resumptions(),
+                                                      preserves_comparison);
       if (response.ok()) add_source(index, *response);
     });
     const bool was_current = sources_.current[sources_.own_index];
@@ -145,7 +148,10 @@ class SyncPass {
 
 Task<> sync_under_config(Member& member, uint64_t config_number, VerificationProgress& progress) {
   Runtime& runtime = member.get_context().runtime;
-  if (is_comparing(member.get_config()) && !member.is_unverified()) co_await sleep_for(runtime, kComparisonTimeout);
+  const TimePoint deadline = runtime.get_time() + kComparisonTimeout;
+  if (is_comparing(member.get_config()) && !member.is_unverified()) co_await sleep_until(runtime, deadline);
+  while (member.awaits_comparison() && co_await member.get_change_condition().wait_until(deadline)) {
+  }
   for (Duration delay = kMinRetryDelay; member.has_config(config_number); delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Status status = co_await SyncPass(member).run_pass(progress);
     log_debug("sync of shard_index={} grant_id={:016x} under config_number={}: {}", member.get_config().shard_index(),

@@ -87,6 +87,7 @@ uint64_t get_sync_end_block(Member& member, VolumeId volume_id) {
 Task<Result<proto::StartSyncRequest::Response>> serve_start_sync(Member& member, proto::StartSyncRequest request) {
   member.apply_config(request.config());
   member.merge_resumptions(request.resumptions());
+  if (!request.preserves_comparison() && member.has_config(request.config().number())) member.cancel_comparison();
   // This member may have missed the caller's resumption. A write that counts a lost copy must not end here later.
   if (request.min_epoch() != 0 && is_resumption_epoch(request.min_epoch(), member.get_config_number()) &&
       !FEDPOOL_PLANTED_BUG("resume_in_old_generation")) {
@@ -213,8 +214,10 @@ proto::SyncRange PeerMembers::make_range(size_t member_index, VolumeId volume_id
 }
 
 Task<Result<proto::StartSyncRequest::Response>> PeerMembers::start_sync(size_t member_index, uint64_t min_epoch,
-                                                                        const proto::Resumptions& resumptions) {
+                                                                        const proto::Resumptions& resumptions,
+                                                                        bool preserves_comparison) {
   proto::StartSyncRequest request;
+  request.set_preserves_comparison(preserves_comparison);
   request.set_min_epoch(min_epoch);
   attach_resumptions(request, resumptions);
   request.set_grant_id(quorum_->get_members()[member_index]->grant_id());

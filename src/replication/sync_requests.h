@@ -40,7 +40,8 @@ class PeerMembers {
 
   [[nodiscard]] const proto::ShardMember& get_peer(size_t member_index) const;
   Task<Result<proto::StartSyncRequest::Response>> start_sync(size_t member_index, uint64_t min_epoch,
-                                                             const proto::Resumptions& resumptions = {});
+                                                             const proto::Resumptions& resumptions = {},
+                                                             bool preserves_comparison = false);
   Task<Result<ExtentListing>> list_extents(size_t member_index, VolumeId volume_id, BlockRange blocks, uint64_t digest,
                                            const CommitState& commit_state);
   Task<Result<proto::ConfirmExtentsRequest::Response>> confirm_extents(size_t member_index, VolumeId volume_id,

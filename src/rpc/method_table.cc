@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/check.h"
+#include "base/test_hooks.h"
 
 namespace fedpool::rpc {
 
@@ -52,6 +53,7 @@ void MethodTable::dispatch_request(PeerLinkPtr link, Frame request) {
     return link->send_response(header.call_id, absl::UnimplementedError(fmt::format(
                                                    "the peer does not serve method {:#x}", header.method_id)));
   }
+  FEDPOOL_COVER("rpc.call");
   position->second->start_handler(std::move(link), header.call_id, std::move(request.payload));
 }
 

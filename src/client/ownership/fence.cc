@@ -143,6 +143,7 @@ class FenceRound {
       state_.commit_state.merge(response->commit_state());
       if (tail.empty() && !response->has_unstored_exceptions()) stored_states_[index].merge(response->commit_state());
       result_.has_control_block |= response->has_control_block();
+      result_.owner_start_epochs[index] = response->owner_start_epoch();
       if (tail.empty()) is_current = response->is_current();
       tail.insert(tail.end(), page->begin(), page->end());
       if (page->size() < replication::kMaxListedExtents) break;

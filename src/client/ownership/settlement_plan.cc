@@ -17,7 +17,31 @@ using replication::CommitState;
 using replication::MemberIndices;
 using replication::MemberSet;
 
+// Far fewer than the rebuild of a pool skips.
+constexpr uint64_t kMaxUninterruptedConfigCount = 16;
+
 bool is_fence_complete(const SettlementInput& input) { return input.fence.granted == input.quorum.get_all(); }
+
+// Whether no member has a version between the watermark and the epoch, whoever is absent. That is so if this owner has
+// sent none, and every quorum since the watermark includes a member that has had no other owner.
+bool is_ownership_uninterrupted(const SettlementInput& input) {
+  const Version watermark = input.commit_state.get_watermark();
+  const proto::ShardConfig& config = input.quorum.get_config();
+  const uint64_t first_number = replication::get_config_number(watermark.epoch);
+  // Each quorum has a majority of the present replicas, from the config that converged on. A rebuild may hide configs.
+  if (first_number < config.converged_number() || config.number() > first_number + kMaxUninterruptedConfigCount ||
+      config.has_lost_majority() || input.quorum.is_read_only()) {
+    return false;
+  }
+  if (input.last_write_version > watermark && !FEDPOOL_PLANTED_BUG("no_seal_after_own_write")) return false;
+  MemberSet uninterrupted;
+  for (const size_t index : MemberIndices(input.fence.granted & input.fence.current & input.quorum.get_replicas())) {
+    const uint64_t start_epoch = input.fence.owner_start_epochs[index];
+    uninterrupted[index] =
+        start_epoch != 0 && (start_epoch <= watermark.epoch || FEDPOOL_PLANTED_BUG("no_seal_after_other_owner"));
+  }
+  return 2 * uninterrupted.count() > input.quorum.get_replicas().count();
+}
 
 // Whether `version` needs neither a rewrite nor a seal, whoever holds it.
 bool is_known_to_be_valid(const SettlementInput& input, Version version) {
@@ -224,8 +248,9 @@ std::optional<CommitState> plan_seals(const SettlementInput& input, const Settle
                                       const RewriteResult& rewrites) {
   CommitState sealed = input.commit_state;
   const Version epoch_start = replication::get_epoch_start(input.epoch);
-  const bool is_clean_handover = sealed.get_watermark() == replication::get_epoch_end(input.epoch - 1);
   const bool has_deferred_ranges = !rewrites.deferred_ranges.empty();
+  const bool is_clean_handover = sealed.get_watermark() == replication::get_epoch_end(input.epoch - 1) ||
+                                 (!has_deferred_ranges && is_ownership_uninterrupted(input));
   if (!is_fence_complete(input)) {
     if (!is_clean_handover && !FEDPOOL_PLANTED_BUG("no_seal")) {
       FEDPOOL_COVER("client.seal_added");

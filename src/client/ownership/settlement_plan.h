@@ -3,6 +3,7 @@
 // The decisions of a settlement, as functions without I/O, clock or state. docs/internals/replication.md has the
 // rules.
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -18,6 +19,7 @@ struct FenceReports {
   std::vector<ExtentList> tails;  // By member index.
   // Whether the tails list every void version, because each member knew every seal.
   bool has_all_void_versions = false;
+  std::array<uint64_t, replication::kMaxMembers> owner_start_epochs{};  // See proto::FenceRequest.
 };
 
 // Requires that fence.granted is a read quorum, and that `commit_state` includes the states of those members.
@@ -27,6 +29,7 @@ struct SettlementInput {
   const FenceReports& fence;
   const replication::CommitState& commit_state;
   const std::vector<VersionRange>& committed_versions;  // See OwnerState.
+  const Version& last_write_version = kMaxVersion;      // See OwnerState.
 };
 
 // Each list is sorted and disjoint.

@@ -72,6 +72,7 @@ void reconcile_shard(ShardEditor& editor) {
     finish_move(editor);
     update_replicas(editor);
     update_standbys(editor);
+    request_comparison(editor);
     update_read_shares(editor);
     update_snapshot_allowance(editor);
   } else {

@@ -25,6 +25,8 @@ void finish_move(ShardEditor& editor);
 void update_replicas(ShardEditor& editor);
 // Keeps one standby in a further rack or, without such a rack, one beside each replica.
 void update_standbys(ShardEditor& editor);
+// Lets a new config converge on the digests of the replicas, if those are probably equal.
+void request_comparison(ShardEditor& editor);
 // Gives a share of the reads to the replica that has acquired its IOPS, and keeps the sum of the shares at 0.
 void update_read_shares(ShardEditor& editor);
 // Records how much snapshot space the replicas need.

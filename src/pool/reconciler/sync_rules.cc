@@ -150,29 +150,52 @@ bool should_compare_members(const ShardEditor& editor, uint64_t committed_number
          replication::WriteHistory(quorum).is_recovery_quorum(quorum.get_all(), {});
 }
 
-// If the replicas are equal and the standbys are empty, a synchronization with all members would change nothing.
-void finish_comparison(ShardEditor& editor) {
+enum class Comparison : uint8_t { kPending, kEqual, kFailed };
+
+// If the compared replicas are equal and the compared standbys are empty, their synchronization would change nothing.
+Comparison compare_digests(const ShardEditor& editor, const replication::ShardQuorum& quorum) {
   const Observations& observations = editor.get_observations();
-  const replication::ShardQuorum quorum(editor.get_config());
+  const bool is_restart = replication::is_comparing(quorum.get_config());
   const proto::GrantReport* first_report = nullptr;  // Of a replica, because those come first.
-  bool are_equal = true;
-  for (size_t index = 0; index < quorum.get_members().size() && are_equal; ++index) {
+  Comparison result = Comparison::kEqual;
+  for (const size_t index : replication::MemberIndices(replication::select_compared_members(quorum))) {
     const proto::GrantRecord& record = get_record(editor.get_shard(), GrantId{quorum.get_members()[index]->grant_id()});
-    if (observations.get_member(record).is_silent())
-      return editor.set_config(replication::renew_config(editor.get_config()));
+    if (observations.get_member(record).is_silent()) return Comparison::kFailed;
     const proto::GrantReport* report = observations.find_report(record);
-    if (report == nullptr || report->config_number() != quorum.get_config().number()) return;
+    // Except after a restart, a replica without digests makes all replicas synchronize under this config.
+    if (report == nullptr || report->config_number() != quorum.get_config().number() ||
+        (report->seal_digest() == 0 && !is_restart)) {
+      return Comparison::kPending;
+    }
     if (first_report == nullptr) first_report = report;
-    are_equal = report->seal_digest() != 0 && report->seal_digest() == first_report->seal_digest() &&
-                report->block_digest() == (quorum.get_replicas()[index] ? first_report->block_digest() : 0);
+    const bool is_equal = report->seal_digest() != 0 && report->seal_digest() == first_report->seal_digest() &&
+                          report->block_digest() == (quorum.get_standbys()[index] ? 0 : first_report->block_digest());
+    if (!is_equal && !FEDPOOL_PLANTED_BUG("pool.ignore_digests")) result = Comparison::kFailed;
   }
-  if (are_equal || FEDPOOL_PLANTED_BUG("pool.ignore_digests")) {
-    FEDPOOL_COVER("pool.digests_equal");
-    complete_sync(editor);
-  } else {
+  return result;
+}
+
+// Returns whether it has changed the config.
+bool finish_comparison(ShardEditor& editor) {
+  if (!replication::is_comparing(editor.get_config()) && !replication::is_comparing_replicas(editor.get_config()))
+    return false;
+  const replication::ShardQuorum quorum(editor.get_config());
+  const Comparison result = compare_digests(editor, quorum);
+  if (result == Comparison::kFailed) {
     FEDPOOL_COVER("pool.digests_differ");
     editor.set_config(replication::renew_config(editor.get_config()));
+    return true;
   }
+  const replication::MemberSet compared = replication::select_compared_members(quorum);
+  const auto lookup = [&](GrantId grant_id) {
+    return compared[*quorum.find_member(grant_id)] ? quorum.get_config().number() : get_synced_number(editor, grant_id);
+  };
+  if (result == Comparison::kPending ||
+      (!replication::is_comparing(quorum.get_config()) && !replication::can_complete_sync(quorum.get_config(), lookup)))
+    return false;
+  FEDPOOL_COVER("pool.digests_equal");
+  complete_sync(editor);
+  return true;
 }
 
 // A returned replica and its replacement synchronize at the same time. The first to finish had less to copy, and stays.
@@ -256,7 +279,7 @@ void finish_move(ShardEditor& editor) {
                                                             : get_synced_number(editor, grant_id);
   };
   if (replication::can_complete_sync(editor.get_config(), lookup)) return complete_sync(editor);
-  if (replication::is_comparing(editor.get_config())) return finish_comparison(editor);
+  if (finish_comparison(editor)) return;
   if (!is_moving(editor.get_shard())) return;
   const std::string_view reason = find_cancel_reason(editor);
   if (reason.empty()) return;
@@ -267,6 +290,22 @@ void finish_move(ShardEditor& editor) {
   counters.set_cancelled_move_count(counters.cancelled_move_count() + 1);
   counters.set_unused_grant_count(counters.unused_grant_count() + list_new_replicas(editor.get_shard()).size());
   editor.set_config(replication::cancel_move(editor.get_config()));
+}
+
+void request_comparison(ShardEditor& editor) {
+  const Observations& observations = editor.get_observations();
+  const proto::ShardConfig& config = editor.get_config();
+  const proto::ShardConfig& committed = editor.get_state().get_shards()[editor.get_index()].config();
+  if (config.number() == committed.number() || !replication::is_sync_pending(config)) return;
+  // A difference costs a further config. It is likely after an unfinished synchronization, and in a mere renewal.
+  const bool is_promotion =
+      replication::has_learners(committed) && is_moving(editor.get_shard()) && !replication::has_learners(config);
+  if (replication::is_sync_pending(committed) && !is_promotion) return;
+  if (!is_moving(editor.get_shard()) && config.standbys_size() == committed.standbys_size() &&
+      observations.are_usable(list_standbys(editor.get_shard())))
+    return;
+  if (observations.are_usable(list_final_replicas(editor.get_shard())))
+    editor.set_config(replication::request_replica_comparison(config));
 }
 
 }  // namespace fedpool::pool

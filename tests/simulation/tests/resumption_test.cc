@@ -129,8 +129,10 @@ class Resumption : public testing::Test {
     const auto is_promoted = [&] {
       const proto::ShardConfig config = cluster_.get_pool_layout(pool_id_).shards(0);
       const auto& host = replicas_[0]->get_instance()->get_replica_host();
-      return !config.next_replicas().empty() && !replication::has_learners(config) &&
-             host.get_status(GrantId{config.replicas(0).grant_id()})->synced_number == config.number();
+      if (config.next_replicas().empty() || replication::has_learners(config)) return false;
+      const replication::ReplicaStatus status = *host.get_status(GrantId{config.replicas(0).grant_id()});
+      return status.config_number == config.number() &&
+             (status.synced_number == config.number() || status.seal_digest != 0);
     };
     ASSERT_TRUE(cluster_.wait_until(is_promoted, 10s, 20us));
     reboot_only(replicas_);

@@ -46,7 +46,9 @@ class LocalCluster:
     def get_evidence_paths(self, name: str) -> set[Path]:
         """Return the shared memory by which a running server recognizes its disk. A reboot deletes it."""
         words = Path(f"/proc/{self.get_process_id(name)}/maps").read_text().split()
-        return {path for path in map(Path, words) if path.parent == Path("/dev/shm")}
+        paths = {path for path in map(Path, words) if path.parent == Path("/dev/shm")}
+        # The servers of a host share this one, to sync their host records together.
+        return {path for path in paths if not path.name.startswith("fedpool-file-")}
 
     def send_signal(self, name: str, signal_number: int) -> None:
         os.kill(self.get_process_id(name), signal_number)

@@ -80,13 +80,15 @@ class StorageServer final : public Server {
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.name));
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.rack));
     shaper_ = shaper::make_shaper(runtime_, device, options_.profile, options_.log_device);
-    auto store = co_await options_.factories.open_store(runtime_, shaper_->get_metered_device(),
-                                                        {.handle_fatal_error = options_.handle_fatal_error,
-                                                         .log_device = shaper_->get_metered_log_device(),
-                                                         .pacing = shaper::make_store_pacing(*shaper_),
-                                                         .is_oversold = [this] { return is_oversold_; },
-                                                         .profile = options_.profile,
-                                                         .memory_limit_bytes = options_.memory_limit_bytes});
+    auto store = co_await options_.factories.open_store(
+        runtime_, shaper_->get_metered_device(),
+        {.handle_fatal_error = options_.handle_fatal_error,
+         .log_device = shaper_->get_metered_log_device(),
+         .pacing = shaper::make_store_pacing(*shaper_),
+         .is_oversold = [this] { return is_oversold_; },
+         .get_backfill_bytes = [this] { return agent_ ? ledger_->get_bid().backfill_bytes() : 0; },
+         .profile = options_.profile,
+         .memory_limit_bytes = options_.memory_limit_bytes});
     FEDPOOL_CO_RETURN_IF_ERROR(store.status());
     store_ = *std::move(store);
     // The measurement of a device formats it before the first start.

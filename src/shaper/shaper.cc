@@ -53,7 +53,9 @@ constexpr Duration kOverdueTime = 1s;
 // By how many requests a light volume may advance in the fair queue.
 constexpr size_t kMaxVolumeScanCount = 64;
 constexpr int kUrgentRepairWeight = 8;
-constexpr uint64_t kTurnsPerRelievingRepair = 5;  // The others go to maintenance.
+// While both wait on an oversold device, maintenance gets this multiple of the device time of repair.
+constexpr int kMaintenanceWeight = 3;
+constexpr uint64_t kMaxUnitsPerRelievingRepair = 4;
 // The servers of one host share its processors. Above this scheduling delay, repair gets a fraction of the device time.
 constexpr Duration kContendedDelay = 250us;
 constexpr int kContendedSlowdown = 5;
@@ -215,6 +217,7 @@ class DeadlineShaper final : public Shaper {
     if (!pool) pool = std::make_shared<Pool>();
     granted_iops_ += share.iops - pool->share.iops;
     pool->share = share;
+    if (share.iops > 0) is_oversold_ = is_overselling(share.write_surcharge);
     lowest_p99_ = kDefaultP99;
     for (const auto& [other_id, other] : pools_) {
       if (other->share.iops > 0) lowest_p99_ = std::min(lowest_p99_, other->share.p99);
@@ -371,9 +374,9 @@ class DeadlineShaper final : public Shaper {
     for (const Tier tier : {kRepair, kAboveGrant, kBestEffort}) {
       if (tier > first_tier && is_starved(tier, now)) return tier;
     }
-    // Write-backs can saturate an oversold device. Delaying them delays its tenants, but a full standby stops writes.
-    if (first_tier == kMaintenance && relieving_repair_count_ > 0 && now >= next_repair_time_ &&
-        !tiers_[kRepair].requests.empty() && ++contended_turn_count_ % kTurnsPerRelievingRepair == 0) {
+    // The write-backs of an oversold device can take all the time that the tenants leave.
+    if (first_tier == kMaintenance && (is_oversold_ || relieving_repair_count_ > 0) && maintenance_credit_ <= 0s &&
+        now >= next_repair_time_ && !tiers_[kRepair].requests.empty()) {
       return kRepair;
     }
     return first_tier;
@@ -417,6 +420,12 @@ class DeadlineShaper final : public Shaper {
     }
   }
 
+  [[nodiscard]] Duration compute_maintenance_credit(Duration repair_time) const {
+    // Delayed write-backs may delay the tenants, but a full standby stops writes.
+    const Duration max_credit = profile_.get_service_time(kMaxUnitsPerRelievingRepair * kIoUnitBytes);
+    return std::min(kMaintenanceWeight * repair_time, relieving_repair_count_ > 0 ? max_credit : Duration::max());
+  }
+
   void dispatch_first_request(Tier tier, TimePoint now) {
     TierQueue& queue = tiers_[tier];
     QueuedRequest& request = *queue.requests.begin();
@@ -426,6 +435,8 @@ class DeadlineShaper final : public Shaper {
     if (tier == kRepair && scheduler_.get_scheduling_delay() > kContendedDelay) {
       next_repair_time_ = now + kContendedSlowdown * request.service_time;
     }
+    if (tier == kRepair) maintenance_credit_ = compute_maintenance_credit(request.service_time);
+    if (tier == kMaintenance) maintenance_credit_ = std::max<Duration>(0s, maintenance_credit_ - request.service_time);
     dispatch_request(request, request.service_time);
     if (request.write_bytes > 0) dispatch_further_writes(tier, request.write_bytes);
   }
@@ -475,12 +486,13 @@ class DeadlineShaper final : public Shaper {
   TransferPacer receive_pacer_{scheduler_};
   TimePoint next_repair_time_ = TimePoint::min();
   size_t relieving_repair_count_ = 0;  // Queued requests with IoRequest::relieves_standby.
-  uint64_t contended_turn_count_ = 0;
+  Duration maintenance_credit_{};      // The service time that maintenance may take before the next repair request.
   // Queued requests share ownership, because a share may be removed while they wait.
   absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;
   std::shared_ptr<Pool> default_pool_ = std::make_shared<Pool>();
   UnitsByClass delivered_units_{};
   double granted_iops_ = 0;
+  bool is_oversold_ = false;
   Duration lowest_p99_ = kDefaultP99;  // Among the pools with a replica here.
   // The reserve and the unsold IOPS, which give standby writes and skewed traffic a deadline too.
   TokenBucket spare_bucket_;

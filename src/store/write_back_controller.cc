@@ -48,11 +48,13 @@ WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, c
                    compute_memory_budget(geometry, options.memory_limit_bytes).write_back_bytes / kBlockBytes)),
       handle_result_(std::move(handle_result)),
       cache_(index, geometry.log),
+      suspension_(scheduler, options.profile, [this] { return compute_fill_fraction(options_.get_backfill_bytes()); }),
       idle_timer_(scheduler, [this] { check_idleness(); }) {}
 
-double WriteBackController::compute_fill_fraction() const {
-  return static_cast<double>(index_.get_data_block_count() + index_.get_retained_block_count()) /
-         geometry_.capacity_blocks;
+double WriteBackController::compute_fill_fraction(uint64_t added_bytes) const {
+  const uint64_t block_count =
+      index_.get_data_block_count() + index_.get_retained_block_count() + added_bytes / kBlockBytes;
+  return static_cast<double>(block_count) / geometry_.capacity_blocks;
 }
 
 bool WriteBackController::is_half_empty() const {
@@ -61,18 +63,21 @@ bool WriteBackController::is_half_empty() const {
 }
 
 bool WriteBackController::does_log_overwrites() const {
-  return options_.uses_write_back && (geometry_.has_log_device() || !is_half_empty());
+  return options_.uses_write_back && (geometry_.has_log_device() || (!is_half_empty() && !suspension_.is_active()));
 }
 
 bool WriteBackController::does_place_new_data() const {
   return options_.uses_write_back && (geometry_.has_log_device() || compute_fill_fraction() >= kMinPlacedFillFraction);
 }
 
+bool WriteBackController::is_log_full() const {
+  return cache_.get_home_count() >= std::min(memory_blocks_, allocator_.count_log_blocks());
+}
+
 bool WriteBackController::may_log() const {
-  return geometry_.has_log_device() ||
-         compute_fill_fraction() >=
-             (options_.is_oversold() ? kMinOversoldUrgentFillFraction : kMinUrgentFillFraction) ||
-         cache_.get_home_count() < std::min(memory_blocks_, allocator_.count_log_blocks());
+  if (geometry_.has_log_device()) return true;
+  const double min_fill_fraction = options_.is_oversold() ? kMinOversoldUrgentFillFraction : kMinUrgentFillFraction;
+  return !suspension_.is_active() && (!is_log_full() || compute_fill_fraction() >= min_fill_fraction);
 }
 
 // The log thus takes at most about two thirds of the cells that it could have.
@@ -112,6 +117,10 @@ void WriteBackController::handle_write(const Change& change, std::vector<BlockRu
   const bool caches_all =
       is_small && multi_block_share_ >= kMinMultiBlockShare && !std::get<WriteRecord>(change.record).previous.empty();
   cache_.add_write(change, caches_all, freed_runs);
+  suspension_.record_write(change.data.size());
+  if (options_.is_oversold() && !geometry_.has_log_device() && does_log_overwrites() && is_log_full()) {
+    suspension_.handle_overflow();
+  }
   if (change.logged_blocks.empty() && !caches_all) return;
   has_recent_write_ = true;
   is_draining_ = false;
@@ -127,7 +136,8 @@ WriteBackCache::Eviction WriteBackController::get_paced_eviction() const {
   const size_t max_blocks =
       std::min(memory_blocks_ - memory_blocks_ / kHeadroomDivisor, allocator_.count_log_blocks() / 2) +
       paced_count_ * kExcessBlocksPerWriteBack;
-  return {.max_blocks = is_draining_ && paced_count_ == 0 ? 0 : max_blocks, .includes_moves = true};
+  return {.max_blocks = (is_draining_ && paced_count_ == 0) || suspension_.is_active() ? 0 : max_blocks,
+          .includes_moves = true};
 }
 
 WriteBackCache::Eviction WriteBackController::get_urgent_eviction() const {

@@ -4,6 +4,7 @@
 
 #include "base/task_scope.h"
 #include "store/allocator/block_reclaimer.h"
+#include "store/log_suspension.h"
 #include "store/write_back_cache.h"
 
 namespace fedpool::store {
@@ -46,7 +47,8 @@ class WriteBackController {
   [[nodiscard]] bool is_backlogged() const;
 
  private:
-  [[nodiscard]] double compute_fill_fraction() const;
+  [[nodiscard]] double compute_fill_fraction(uint64_t added_bytes = 0) const;
+  [[nodiscard]] bool is_log_full() const;
   // Returns the number of homes above which write-backs start without a permit.
   [[nodiscard]] size_t get_limit_blocks() const;
   // Both select the entries for one more write-back.
@@ -68,6 +70,7 @@ class WriteBackController {
   const size_t memory_blocks_;
   std::function<void(const Status&)> handle_result_;
   WriteBackCache cache_;
+  LogSuspension suspension_;
   // Among the recent small writes.
   double multi_block_share_ = 0;
   // Write-backs in flight with and without a permit.

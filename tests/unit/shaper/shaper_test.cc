@@ -34,11 +34,12 @@ struct ShapedDevice {
 
   Task<> run_request(PoolId pool_id, IoClass io_class, Latencies& latencies) {
     const TimePoint start_time = process.get_time();
-    IoRequest request{pool_id, io_class, kBlockBytes, pool_id == writer_pool_id, pool_id == urgent_pool_id};
+    const uint64_t byte_count = io_class == IoClass::kRepair ? repair_request_bytes : kBlockBytes;
+    IoRequest request{pool_id, io_class, byte_count, pool_id == writer_pool_id, pool_id == urgent_pool_id};
     request.relieves_standby = relieves_standby;
     const Result<Permit> permit = co_await shaper->acquire_permit(request);
     if (!permit.ok()) co_return;
-    EXPECT_OK(co_await shaper->get_metered_device().read(0, kBlockBytes));
+    EXPECT_OK(co_await shaper->get_metered_device().read(0, byte_count));
     latencies.push_back(process.get_time() - start_time);
   }
 
@@ -94,6 +95,7 @@ struct ShapedDevice {
   PoolId urgent_pool_id{};
   std::optional<PoolId> writer_pool_id;  // Its permits are those of writes.
   std::deque<Latencies> results;
+  uint64_t repair_request_bytes = kBlockBytes;
   bool relieves_standby = false;
   size_t maintenance_count = 0;
   TaskScope tasks;
@@ -124,6 +126,7 @@ TEST(Shaper, GivesEachPoolItsGrantAndEqualIdleTimeWhateverTheQueueDepth) {
 
 TEST(Shaper, RepairDoesNotOvertakeMaintenanceThatAwaitsOnePermitAtATime) {
   ShapedDevice device;
+  device.shaper->set_share(kStrictPool, {400, 10ms, kStoreWriteSurcharge});
   device.urgent_pool_id = kStrictPool;
   device.tasks.spawn(device.run_maintenance());
   device.start_open_loop(kOtherPool, 400);
@@ -131,6 +134,19 @@ TEST(Shaper, RepairDoesNotOvertakeMaintenanceThatAwaitsOnePermitAtATime) {
   device.simulation.advance_time(kRunTime);
   EXPECT_NEAR(get_iops(repair), 20, 3);
   EXPECT_GT(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 500);
+}
+
+TEST(Shaper, RepairGetsAQuarterOfTheTimeOfSaturatingMaintenanceOnAnOversoldDevice) {
+  for (const uint64_t unit_count : {1, 4}) {
+    ShapedDevice device;
+    device.repair_request_bytes = unit_count * kIoUnitBytes;
+    device.tasks.spawn(device.run_maintenance());
+    device.start_open_loop(kOtherPool, 400);
+    const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
+    device.simulation.advance_time(kRunTime);
+    EXPECT_NEAR(get_iops(repair) * unit_count, 150, 10);
+    EXPECT_NEAR(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 450, 30);
+  }
 }
 
 TEST(Shaper, MaintenanceSaturatesTheDeviceButRepairDoesNot) {
@@ -143,16 +159,18 @@ TEST(Shaper, MaintenanceSaturatesTheDeviceButRepairDoesNot) {
   EXPECT_TRUE(device.shaper->get_device_health().is_saturated);
 }
 
-TEST(Shaper, RepairThatRelievesAStandbyGetsAFifthOfTheTimeOfSaturatingMaintenance) {
+TEST(Shaper, RepairThatRelievesAStandbyGetsOneRequestPerFourUnitsOfSaturatingMaintenance) {
   ShapedDevice device;
+  device.shaper->set_share(kStrictPool, {400, 10ms, kStoreWriteSurcharge});
   device.relieves_standby = true;
+  device.repair_request_bytes = 4 * kIoUnitBytes;
   device.urgent_pool_id = kStrictPool;
   device.tasks.spawn(device.run_maintenance());
   device.start_open_loop(kOtherPool, 400);
   const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
   device.simulation.advance_time(kRunTime);
-  EXPECT_NEAR(get_iops(repair), 120, 15);
-  EXPECT_NEAR(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 480, 30);
+  EXPECT_NEAR(get_iops(repair), 75, 8);
+  EXPECT_NEAR(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 300, 30);
 }
 
 TEST(Shaper, WritesTakeTheirCostFromTheGrant) {

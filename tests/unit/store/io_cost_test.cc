@@ -194,14 +194,16 @@ INSTANTIATE_TEST_SUITE_P(FillsAndAges, LogDeviceCostTest,
                                           testing::Values(History::kFresh, History::kAged)));
 
 TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
-  const auto measure_saturated_writes = [](uint64_t fill_percent, bool is_oversold) {
+  const auto measure_saturated_writes = [](uint64_t fill_percent, bool is_oversold, uint64_t backfill_bytes = 0) {
     Scheduler* scheduler = nullptr;
     const auto delay_permit = [&](uint64_t, BackgroundPriority) -> Task<BackgroundPermit> {
       co_await sleep_for(*scheduler, 1h);
       co_return nullptr;
     };
     CostHarness harness(fill_percent, History::kFresh,
-                        {.pacing = {.acquire_permit = delay_permit}, .is_oversold = [=] { return is_oversold; }});
+                        {.pacing = {.acquire_permit = delay_permit},
+                         .is_oversold = [=] { return is_oversold; },
+                         .get_backfill_bytes = [=] { return backfill_bytes; }});
     scheduler = &harness.process;
     const double write_units = harness.measure_writes(4, 1500, kBatchWrites, /*alignment=*/4);
     EXPECT_OK(harness.restart());
@@ -209,7 +211,42 @@ TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
     return write_units;
   };
   EXPECT_LT(measure_saturated_writes(75, /*is_oversold=*/true), 0.8 * measure_saturated_writes(75, false));
+  EXPECT_LT(measure_saturated_writes(88, /*is_oversold=*/true), 0.8 * measure_saturated_writes(88, false));
+  EXPECT_EQ(measure_saturated_writes(88, /*is_oversold=*/true, kGiB), measure_saturated_writes(88, false));
   EXPECT_EQ(measure_saturated_writes(90, /*is_oversold=*/true), measure_saturated_writes(90, false));
+}
+
+TEST(StoreCostTest, OversoldDeviceSuspendsItsLogFromAnOverflowUntilTheWritesSubside) {
+  Scheduler* scheduler = nullptr;
+  Duration permit_delay = 0s;
+  const auto delay_permit = [&](uint64_t, BackgroundPriority) -> Task<BackgroundPermit> {
+    if (permit_delay > 0s) co_await sleep_for(*scheduler, permit_delay);
+    co_return nullptr;
+  };
+  CostHarness harness(80, History::kFresh,
+                      {.pacing = {.acquire_permit = delay_permit},
+                       .is_oversold = [] { return true; },
+                       .profile = {1000, 100 * kMiB, 100us}});
+  scheduler = &harness.process;
+  // Each second has writes of 1,500 units at the cost of the log.
+  const auto count_write_backs = [&](int duration_s) {
+    uint64_t& write_back_count = test_hooks::get_coverage_counts()["store.write_back"] = 0;
+    for (int step_index = 0; step_index < 10 * duration_s; ++step_index) {
+      harness.measure_writes(1, 100, kBatchWrites);
+      harness.simulation.advance_time(100ms);
+    }
+    return write_back_count;
+  };
+  EXPECT_GT(count_write_backs(3), 1000);
+  permit_delay = 1s;
+  count_write_backs(3);
+  permit_delay = 0s;
+  count_write_backs(3);
+  EXPECT_EQ(count_write_backs(20), 0);
+  harness.simulation.advance_time(10s);
+  EXPECT_GT(count_write_backs(3), 1000);
+  EXPECT_OK(harness.restart());
+  EXPECT_EQ(harness.verify_blocks(UINT64_MAX), 0);
 }
 
 TEST(StoreCostTest, OversoldDeviceWritesNothingBackWhileStraysCostLess) {

@@ -19,6 +19,7 @@
 #include "pool/manager/target_progress.h"
 #include "pool/manager/traffic_monitor.h"
 #include "pool/manager/usage_recorder.h"
+#include "pool/reconciler/config_pacer.h"
 #include "pool/recovery.pb.h"
 #include "pool/snapshots/rollback_manager.h"
 #include "pool/snapshots/snapshot_manager.h"
@@ -130,6 +131,7 @@ class Manager {
   void prepare_visit(const proto::ShardRecord& shard);
   void refresh_observations();
   void refresh_fleet_size();
+  void grant_config_turns();
   void record_steps(Steps steps);
   void finish_round();
   void index_shard(const proto::ShardRecord& shard);
@@ -187,6 +189,8 @@ class Manager {
   size_t queued_change_count_ = 0;  // The calls of commit_change() that hold or wait for the log.
   Timer catalog_timer_{context_.server.runtime, [this] { publish_catalog(); }};
   Throttle fleet_check_throttle_{kFleetCheckInterval};
+  std::vector<proto::RackSummary> racks_;  // As of the last refresh_fleet_size().
+  ConfigPacer config_pacer_{context_.state.get_pool_id()};
   TargetProgress target_progress_;
   std::string settings_;  // Encodes the parts of the header that concern every shard.
   TimePoint idle_pass_time_;

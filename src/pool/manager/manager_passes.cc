@@ -48,7 +48,7 @@ Task<> Manager::run_reconciler() {
 
 Task<> Manager::wait_for_due_shards() {
   ShardQueue& queue = context_.shard_queue;
-  TimePoint deadline = std::min(idle_pass_time_, queue.get_next_check_time());
+  TimePoint deadline = std::min({idle_pass_time_, queue.get_next_check_time(), config_pacer_.get_next_turn_time()});
   for (const auto& [server_id, member] : context_.observations.members) {
     // Gossip reports the rack of a returned server a little later, and standbys may then move back to it.
     if (context_.get_time() < member.return_time + kIdlePassInterval)
@@ -60,6 +60,7 @@ Task<> Manager::wait_for_due_shards() {
 // Reconciles as many of the due shards as one command can change.
 Steps Manager::run_pass() {
   refresh_observations();
+  grant_config_turns();
   const Observations& observations = context_.observations;
   const ReplicatedState& state = context_.state;
   ShardQueue& queue = context_.shard_queue;
@@ -124,12 +125,25 @@ void Manager::refresh_observations() {
   review_evicted_servers(context_);
 }
 
+void Manager::grant_config_turns() {
+  Observations& observations = context_.observations;
+  config_pacer_.set_load(estimate_disruption(observations, racks_),
+                         compute_contention(context_.server.runtime.get_scheduling_delay(),
+                                            context_.server.endpoint.get_round_trip().get_median()));
+  observations.config_pacing = config_pacer_.get_pacing();
+  for (const uint32_t shard_index : config_pacer_.take_turns(observations.now)) {
+    observations.shards[shard_index].has_config_turn = true;
+    context_.notify_shard_change(shard_index);
+  }
+}
+
 // A further server ends the backoff of all auctions.
 void Manager::refresh_fleet_size() {
   Observations& observations = context_.observations;
   uint32_t up_count = 0;
   const size_t previous_rack_count = std::exchange(observations.rack_count, 0);
-  for (const proto::RackSummary& rack : context_.server.membership.get_rack_summaries()) {
+  racks_ = context_.server.membership.get_rack_summaries();
+  for (const proto::RackSummary& rack : racks_) {
     up_count += rack.up_count();
     observations.rack_count += rack.up_count() > 0 ? 1 : 0;
   }
@@ -155,6 +169,8 @@ void Manager::record_steps(Steps steps) {
     }
     queue.set_check_time(visit.shard_index, visit.check_time);
     if (visit.is_postponed) queue.postpone_shard(visit.shard_index);
+    if (std::exchange(progress.has_config_turn, false) && !visit.is_reconfigured) config_pacer_.refund_turn();
+    if (visit.needs_config_turn) config_pacer_.request_turn(visit.shard_index, context_.observations.now);
   }
   queue.resume_postponed(std::max(0, steps.voluntary_move_budget));
   for (auto& [server_id, ledger_steps] : steps.ledger_steps) {

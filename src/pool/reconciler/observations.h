@@ -72,10 +72,14 @@ struct MoveSample {
   uint64_t copied_bytes = 0;
 };
 
+// Which configs wait for a turn of the ConfigPacer, unless they are urgent. Each value includes the previous one.
+enum class ConfigPacing { kNone, kSynchronizations, kAll };
+
 struct ShardProgress {
   bool is_bidding = false;
-  uint64_t used_bytes = 0;   // See Observations::update_used_bytes.
-  Backoff replica_auctions;  // Shortfalls and rejected awards.
+  bool has_config_turn = false;  // Until the next visit.
+  uint64_t used_bytes = 0;       // See Observations::update_used_bytes.
+  Backoff replica_auctions;      // Shortfalls and rejected awards.
   Backoff standby_auctions;
   TimePoint config_time = TimePoint::min();     // When this manager last changed the config.
   TimePoint converged_time = TimePoint::min();  // The config_time of the last config under which the shard converged.
@@ -116,6 +120,7 @@ struct Observations {
   ShardIndex shard_index;
   uint64_t used_bytes = 0;  // The sum over `shards`.
   size_t demand_count = 0;  // The shards that are in an auction or wait for one.
+  ConfigPacing config_pacing = ConfigPacing::kNone;
   std::map<GrantId, MoveRequest> move_requests;
   // Until when a member's request counts that the replica should give a share of its reads to another.
   std::map<GrantId, TimePoint> read_shift_requests;

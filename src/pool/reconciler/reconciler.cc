@@ -70,8 +70,10 @@ void reconcile_shard(ShardEditor& editor) {
     record_disk_states(editor);
     handle_losses(editor);
     finish_move(editor);
-    update_replicas(editor);
-    update_standbys(editor);
+    if (!defer_replacement(editor)) {
+      update_replicas(editor);
+      update_standbys(editor);
+    }
     request_comparison(editor);
     update_read_shares(editor);
     update_snapshot_allowance(editor);

@@ -55,6 +55,7 @@ struct ShardVisit {
   bool is_reconfigured = false;
   bool has_converged = false;
   bool is_postponed = false;  // Waits for Steps::voluntary_move_budget.
+  bool needs_config_turn = false;
   bool is_satisfied = false;  // No longer needs a new replica, so its backoff ends.
   // Both only while the header has a previous target.
   bool is_short_of_new_target = false;

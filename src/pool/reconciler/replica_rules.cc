@@ -164,6 +164,14 @@ proto::MoveCause choose_move_cause(const ShardEditor& editor, const MovePlan& pl
   return present_cause == proto::MOVE_CAUSE_NONE ? proto::MOVE_CAUSE_COPY_COUNT : present_cause;
 }
 
+void record_repair_grant_time(ShardEditor& editor) {
+  const std::optional<TimePoint> repair_time = editor.get_progress().repair_time;
+  if (!repair_time) return;
+  proto::PoolCounters& counters = editor.get_counters();
+  const uint64_t elapsed_ms = (editor.get_observations().now - *repair_time) / 1ms;
+  counters.set_max_repair_grant_ms(std::max(counters.max_repair_grant_ms(), elapsed_ms));
+}
+
 void record_move_start(ShardEditor& editor, const MovePlan& plan) {
   proto::PoolCounters& counters = editor.get_counters();
   if (!is_moving(editor.get_shard())) counters.set_started_move_count(counters.started_move_count() + 1);
@@ -182,10 +190,7 @@ void record_move_start(ShardEditor& editor, const MovePlan& plan) {
     const std::string message =
         fmt::format("{} {} because {}", action, intent->server().name(), describe_cause(intent->cause()));
     *editor.record_event("move_started", message).mutable_bids() = intent->bids();
-    if (const auto repair_time = editor.get_progress().repair_time; repair_time && is_repair(intent->cause())) {
-      const uint64_t elapsed_ms = (editor.get_observations().now - *repair_time) / 1ms;
-      counters.set_max_repair_grant_ms(std::max(counters.max_repair_grant_ms(), elapsed_ms));
-    }
+    if (is_repair(intent->cause())) record_repair_grant_time(editor);
   }
 }
 
@@ -314,6 +319,23 @@ bool is_auction_due(const ShardEditor& editor) {
 }
 
 }  // namespace
+
+bool defer_replacement(ShardEditor& editor) {
+  const proto::ShardRecord& shard = editor.get_shard();
+  const Observations& observations = editor.get_observations();
+  if (observations.config_pacing == ConfigPacing::kNone || is_moving(shard)) return false;
+  const RecordList replica_intents = list_replica_intents(shard);
+  const RecordList standby_intents = list_standby_intents(shard);
+  if (replica_intents.empty() && standby_intents.empty()) return false;
+  if (!observations.are_usable(replica_intents) || !observations.are_usable(standby_intents)) return false;
+  const bool is_for_silence = std::ranges::any_of(shard.grants(), [&](const proto::GrantRecord& record) {
+    return record.state() == proto::GrantRecord::ACTIVE && editor.find_failure(record) == proto::MOVE_CAUSE_SILENT;
+  });
+  if (!is_for_silence || !editor.defer_config(ConfigPacing::kAll, /*max_absent_count=*/1)) return false;
+  record_repair_grant_time(editor);
+  editor.get_visit().is_satisfied = true;
+  return true;
+}
 
 void place_shard(ShardEditor& editor) {
   const ReplicatedState& state = editor.get_state();

@@ -118,6 +118,22 @@ bool ShardEditor::has_write_quorum() const {
       [&](const auto& member) { return !context_.silent_servers.contains(get_server_id(member.server())); }));
 }
 
+bool ShardEditor::defer_config(ConfigPacing pacing, size_t max_absent_count) const {
+  const Observations& observations = context_.observations;
+  if (get_progress().has_config_turn || get_config().number() != committed_.config().number()) return false;
+  if (observations.config_pacing < pacing || get_config().replicas_size() < 3) return false;
+  const replication::ShardQuorum quorum(get_config());
+  const replication::MemberSet present =
+      observations.select_usable(quorum) & (observations.select_current(quorum) | ~quorum.get_replicas());
+  const bool is_reported = std::ranges::any_of(quorum.get_members(), [&](const proto::ShardMember* member) {
+    return observations.blocking_grants.contains(GrantId{member->grant_id()});
+  });
+  if (is_reported || (quorum.get_all() & ~present).count() > max_absent_count || !quorum.is_write_quorum(present))
+    return false;
+  FEDPOOL_COVER("pool.defer_config");
+  return visit_.needs_config_turn = true;
+}
+
 proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) const {
   const MemberView& member = context_.observations.get_member(record);
   if (member.is_draining) return proto::MOVE_CAUSE_DRAIN;

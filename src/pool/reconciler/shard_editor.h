@@ -93,6 +93,11 @@ class ShardEditor {
     if (time > context_.observations.now) visit_.check_time = std::min(visit_.check_time, time);
   }
 
+  // Returns whether a new config must wait for a turn of the ConfigPacer, and then requests one. `pacing` is the lowest
+  // that covers this kind of config. A shard does not wait if more than `max_absent_count` members are absent or
+  // behind, or if its writes or its last copy depend on the config.
+  [[nodiscard]] bool defer_config(ConfigPacing pacing, size_t max_absent_count) const;
+
   // Whether an auction for this shard is neither running nor requested.
   [[nodiscard]] bool can_demand() const { return !has_demand_ && !get_progress().is_bidding; }
   // Requests an auction. `replicas` and `standbys` are the members that stay.

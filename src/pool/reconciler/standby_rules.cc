@@ -86,6 +86,7 @@ void sync_for_silent_standbys(ShardEditor& editor) {
     const TimePoint repeat_time = config_time + kSilentStandbySyncInterval;
     if (observations.now < repeat_time) return editor.schedule_check(repeat_time);
   }
+  if (editor.defer_config(ConfigPacing::kSynchronizations, /*max_absent_count=*/1)) return;
   FEDPOOL_COVER("pool.sync_for_silent_standby");
   editor.set_config(replication::renew_config(shard.config()));
 }

@@ -263,12 +263,14 @@ void admit_members(ShardEditor& editor) {
       editor.set_config(replication::suspend_server(editor.get_config(), member->server()));
       continue;
     }
+    if (editor.defer_config(ConfigPacing::kSynchronizations, /*max_absent_count=*/1)) return;
     FEDPOOL_COVER("pool.rejoin");
     editor.set_config(readmit_server(editor.get_config(), view));
   }
   if (should_compare_members(editor, committed_number)) {
     editor.set_config(replication::request_comparison(editor.get_config()));
-  } else if (editor.get_config().number() == committed_number && is_renewal_due(editor)) {
+  } else if (editor.get_config().number() == committed_number && is_renewal_due(editor) &&
+             !editor.defer_config(ConfigPacing::kSynchronizations, /*max_absent_count=*/0)) {
     editor.set_config(replication::renew_config(editor.get_config()));
   }
 }

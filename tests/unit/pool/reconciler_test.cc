@@ -243,6 +243,51 @@ TEST_F(Reconciler, GatewayReportSkipsTheGracePeriodOnlyForASilentServer) {
   EXPECT_THAT(run_pass().demands, SizeIs(1));
 }
 
+// Server 5 holds the grant that replaces the silent server 1.
+struct PacedReconciler : Reconciler {
+  void SetUp() override {
+    Reconciler::SetUp();
+    observations_.config_pacing = ConfigPacing::kAll;
+    set_silent(1, 1min);
+    commit_intents(run_pass().demands, {5});
+    ASSERT_TRUE(run_until_stable().visits.at(0).needs_config_turn);
+    ASSERT_THAT(get_member(5).grants, SizeIs(1));
+    ASSERT_THAT(get_config().next_replicas(), IsEmpty());
+  }
+
+  bool starts_move() {
+    run_pass();
+    return !get_config().next_replicas().empty();
+  }
+};
+
+TEST_F(PacedReconciler, RepairStartsInItsTurn) {
+  observations_.shards[0].has_config_turn = true;
+  EXPECT_TRUE(starts_move());
+}
+
+TEST_F(PacedReconciler, RepairOnIdleHostsNeedsNoTurn) {
+  observations_.config_pacing = ConfigPacing::kSynchronizations;
+  EXPECT_TRUE(starts_move());
+}
+
+TEST_F(PacedReconciler, RepairOfBlockedWritesNeedsNoTurn) {
+  observations_.blocking_grants[GrantId{1}] = TimePoint::max();
+  EXPECT_TRUE(starts_move());
+}
+
+TEST_F(PacedReconciler, RepairNeedsNoTurnAfterASecondFailure) {
+  set_silent(2, 0s);
+  EXPECT_TRUE(starts_move());
+}
+
+TEST_F(PacedReconciler, GrantIsReleasedIfTheServerReturnsBeforeTheTurn) {
+  get_member(1).peer.is_responsive = true;
+  run_until_stable();
+  EXPECT_THAT(get_member(5).grants, IsEmpty());
+  EXPECT_THAT(get_config().next_replicas(), IsEmpty());
+}
+
 TEST_F(Reconciler, OldGrantIsReleasedOnlyAfterEveryNextReplicaHasSynchronized) {
   get_member(1).is_draining = true;
   commit_intents(run_pass().demands, {5});

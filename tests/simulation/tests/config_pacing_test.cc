@@ -1,0 +1,86 @@
+// The configs that follow the failure or return of a rack must not all be issued at once.
+
+#include "simulation/tests/pool_test_support.h"
+
+namespace fedpool::simulation {
+namespace {
+
+constexpr Duration kSampleInterval = 100ms;
+
+class ConfigPacing : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.advance_time(10s);
+    const proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+    for (const proto::ShardMember& replica : layout.shards(0).replicas()) {
+      if (replica.server().rack() != cluster.find_manager(pool_id)->get_rack())
+        rack = cluster.list_rack_servers(replica.server().rack());
+    }
+  }
+
+  // Returns the highest number of shards that got a new config within one kSampleInterval.
+  int measure_peak_config_count(Duration duration) {
+    int peak_count = 0;
+    proto::PoolLayout layout = cluster.get_pool_layout(pool_id);
+    for (Duration elapsed_time = 0s; elapsed_time < duration; elapsed_time += kSampleInterval) {
+      cluster.advance_time(kSampleInterval);
+      const proto::PoolLayout previous = std::exchange(layout, cluster.get_pool_layout(pool_id));
+      int count = 0;
+      for (int index = 0; index < layout.shards_size(); ++index)
+        count += layout.shards(index).number() != previous.shards(index).number() ? 1 : 0;
+      peak_count = std::max(peak_count, count);
+    }
+    return peak_count;
+  }
+
+  uint64_t count_started_moves() { return cluster.get_counters(pool_id).started_move_count(); }
+
+  LoadedCluster cluster{{.rack_count = 6, .servers_per_rack = 4}};
+  PoolId pool_id = cluster.create_loaded_pool({.capacity_bytes = 256 * kMiB, .p99 = 200ms});
+  int shard_count = cluster.get_pool_layout(pool_id).shards_size();
+  std::vector<SimulatedServer*> rack;
+};
+
+TEST_F(ConfigPacing, RackThatIsPausedRepeatedlyCausesNoBurst) {
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    for (SimulatedServer* server : rack) server->pause();
+    EXPECT_LE(measure_peak_config_count(2500ms), shard_count / 8);
+    for (SimulatedServer* server : rack) server->resume();
+    EXPECT_LE(measure_peak_config_count(5s), shard_count / 8);
+    EXPECT_TRUE(cluster.is_pool_converged(pool_id));
+  }
+  EXPECT_EQ(count_started_moves(), 0);
+  EXPECT_OK(cluster.verify_final_state());
+}
+
+TEST_F(ConfigPacing, RackThatIsRestartedRepeatedlyCausesNoBurst) {
+  for (int cycle = 0; cycle < 2; ++cycle) {
+    for (SimulatedServer* server : rack) server->crash();
+    EXPECT_LE(measure_peak_config_count(2500ms), shard_count / 8);
+    for (SimulatedServer* server : rack) server->start();
+    EXPECT_LE(measure_peak_config_count(5s), shard_count / 8);
+    EXPECT_TRUE(cluster.is_pool_converged(pool_id));
+  }
+  EXPECT_EQ(count_started_moves(), 0);
+  EXPECT_OK(cluster.verify_final_state());
+}
+
+TEST_F(ConfigPacing, RepairOnIdleHostsIsNotDelayed) {
+  for (SimulatedServer* server : rack) server->crash();
+  ASSERT_TRUE(cluster.wait_until([&] { return count_started_moves() > 0; }, 8s));
+  cluster.advance_time(200ms);
+  const uint64_t early_count = count_started_moves();
+  EXPECT_OK(cluster.verify_final_state());
+  EXPECT_EQ(early_count, count_started_moves());
+}
+
+TEST_F(ConfigPacing, RepairOnContendedHostsIsSpreadAndEnds) {
+  for (SimulatedServer& server : cluster.get_servers()) server.get_process().set_stalls(0.5, 2ms);
+  for (SimulatedServer* server : rack) server->crash();
+  EXPECT_LE(measure_peak_config_count(18s), shard_count / 8);
+  EXPECT_TRUE(cluster.is_pool_converged(pool_id));
+  EXPECT_OK(cluster.verify_final_state());
+}
+
+}  // namespace
+}  // namespace fedpool::simulation

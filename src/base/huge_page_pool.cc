@@ -1,8 +1,10 @@
 #include "base/huge_page_pool.h"
 
+#include <linux/mman.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 #include <map>
 #include <memory>
@@ -79,5 +81,26 @@ bool try_free_to_huge_pages(void* memory, size_t byte_count) {
 }
 
 void advise_huge_pages(void* memory, size_t byte_count) { advise_pages(memory, byte_count, MADV_HUGEPAGE); }
+
+// Extends the heap with blocks, and frees those within the huge pages. The earlier blocks keep malloc from using the
+// unaligned start of the heap, and the last one keeps it from returning the huge pages to the kernel.
+void reserve_huge_page_heap() {
+  using Block = std::array<std::byte, 100 * kKiB>;  // Below the size for which malloc creates a mapping.
+  constexpr size_t kReservedBytes = 2 * kHugePageBytes;
+  static auto& blocks = *new std::array<std::unique_ptr<Block>, 2 * kReservedBytes / sizeof(Block)>;
+  void* start = sbrk(0);
+  size_t free_bytes = SIZE_MAX;
+  std::align(kHugePageBytes, kReservedBytes, start, free_bytes);
+  const void* end = static_cast<std::byte*>(start) + kReservedBytes;
+  for (auto& block : blocks) {
+    block = std::make_unique_for_overwrite<Block>();
+    if (std::greater<>()(block.get(), end)) break;
+  }
+  madvise(start, kReservedBytes, MADV_HUGEPAGE);
+  madvise(start, kReservedBytes, MADV_COLLAPSE);
+  for (auto& block : blocks) {
+    if (std::greater<>()(block.get(), start) && !std::greater<>()(block.get(), end)) block.reset();
+  }
+}
 
 }  // namespace fedpool

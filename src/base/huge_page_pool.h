@@ -17,5 +17,8 @@ void* allocate_from_huge_pages(size_t byte_count);
 bool try_free_to_huge_pages(void* memory, size_t byte_count);
 // Requests huge pages for a block of the heap, which then takes one page fault per kHugePageBytes.
 void advise_huge_pages(void* memory, size_t byte_count);
+// Backs the next few MiB that the main thread takes from the heap with huge pages. A process that has slept finds
+// neither its data nor its page tables in the processor's caches, and huge pages save a level of those tables.
+void reserve_huge_page_heap();
 
 }  // namespace fedpool

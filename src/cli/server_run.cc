@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/checksum.h"
+#include "base/huge_page_pool.h"
 #include "base/log.h"
 #include "base/quantity.h"
 #include "base/task_scope.h"
@@ -165,6 +166,7 @@ Status serve_at_address(const Arguments& arguments, const rpc::EndpointOptions& 
 
 Status run_server(const Arguments& given_arguments) {
   std::signal(SIGHUP, SIG_IGN);
+  reserve_huge_page_heap();
   Arguments arguments = given_arguments;
   if (arguments.contains("--instance")) {
     arguments.set_default("--data-dir", {.text = "/var/lib/fedpool/" + arguments.get_text("--instance")});

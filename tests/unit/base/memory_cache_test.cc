@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "base/buffer.h"
@@ -18,6 +20,33 @@ TEST(HugePagePool, FreesOnlyItsOwnBlocks) {
   EXPECT_FALSE(try_free_to_huge_pages(other.data(), other.size()));
   EXPECT_EQ(std::ranges::count(other, 'x'), kMiB);
   EXPECT_TRUE(try_free_to_huge_pages(block, kMiB));
+}
+
+// Returns the flags of the mapping that contains `memory`; see proc_pid_smaps(5).
+std::string get_mapping_flags(const void* memory) {
+  std::ifstream mappings("/proc/self/smaps");
+  bool is_match = false;
+  for (std::string line; std::getline(mappings, line);) {
+    void* start = nullptr;
+    void* end = nullptr;
+    if (std::sscanf(line.c_str(), "%p-%p ", &start, &end) == 2) is_match = memory >= start && memory < end;
+    if (is_match && line.starts_with("VmFlags:")) return line;
+  }
+  return "";
+}
+
+TEST(HugePageHeap, HoldsTheNextAllocations) {
+  if (__has_feature(address_sanitizer) || !std::filesystem::exists("/sys/kernel/mm/transparent_hugepage")) GTEST_SKIP();
+  const auto count_blocks_in_huge_pages = [] {
+    reserve_huge_page_heap();
+    const std::vector<std::string> blocks(100, std::string(32 * kKiB, 'x'));
+    return std::ranges::count_if(blocks, [](const std::string& block) {
+      return get_mapping_flags(block.data()).find(" hg") != std::string::npos;
+    });
+  };
+  // The heap of a new process has no large free blocks.
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(std::_Exit(count_blocks_in_huge_pages() >= 90 ? 0 : 1), testing::ExitedWithCode(0), "");
 }
 
 TEST(MemoryCache, ReleaseKeepsTheContentsOfLiveHugePageBlocks) {

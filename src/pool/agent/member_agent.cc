@@ -49,6 +49,7 @@ Status MemberAgent::start(bool is_newly_formatted, std::function<void()> handle_
   }
   if (!pools_.empty()) tasks_.spawn(check_missed_recovery());
   tasks_.spawn(suspend_when_fenced());
+  tasks_.spawn(report_usage_changes());
   publish_drain();
   rebalancer_.check_reserve();
   if (is_newly_formatted) rebalancer_.handle_arrival();
@@ -117,6 +118,20 @@ void MemberAgent::resume_replicas() {
 Task<> MemberAgent::suspend_when_fenced() {
   co_await context_.server.membership.wait_for_own_fence();
   context_.replica_host.set_suspended(true);
+}
+
+// Overwrites change no byte count, so most checks send nothing.
+Task<> MemberAgent::report_usage_changes() {
+  constexpr Duration kCheckInterval = 5s;
+  const ServerContext& server = context_.server;
+  while (true) {
+    // Whole seconds share the wake-ups of the other periodic work.
+    const auto period =
+        std::chrono::round<std::chrono::seconds>(server.membership.get_fleet_size().scale_period(kCheckInterval));
+    co_await sleep_until(server.runtime, server.runtime.get_next_tick(period));
+    if (server.endpoint.get_round_trip().is_overloaded()) continue;
+    for (auto& [pool_id, pool] : pools_) pool.report_usage_change();
+  }
 }
 
 bool MemberAgent::is_fenced() const {
@@ -328,8 +343,7 @@ void MemberAgent::complete_bid(proto::Bid& bid) const {
   }
   if (get_disk_condition() == proto::DISK_CONDITION_CLONED) bid.set_is_closed(true);
   bid.set_backfill_bytes(backfill_bytes);
-  const market::StandbySpace space = context_.replica_host.get_standby_space();
-  bid.set_standby_bytes(space.standby_bytes + space.shared_undo_bytes);
+  bid.set_standby_bytes(context_.get_borrowed_bytes());
   bid.set_shiftable_iops(shiftable_iops);
   bid.set_overhead_iops(load_shedder_.get_overhead_iops());
   proto::Resources& provisional = *bid.mutable_provisional() = {};

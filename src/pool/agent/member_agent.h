@@ -60,6 +60,7 @@ class MemberAgent {
   Task<Status> report_to_recovered_managers();
   [[nodiscard]] bool has_missed_recovery() const;
   Task<> suspend_when_fenced();
+  Task<> report_usage_changes();
   void resume_replicas();
   [[nodiscard]] bool is_fenced() const;
   void admit_grant(const proto::Grant& grant);

@@ -80,6 +80,11 @@ void set_replica_status(proto::GrantReport& report, const replication::ReplicaSt
 
 }  // namespace
 
+uint64_t AgentContext::get_borrowed_bytes() const {
+  const market::StandbySpace space = replica_host.get_standby_space();
+  return space.standby_bytes + space.shared_undo_bytes;
+}
+
 proto::MemberReport AgentContext::make_empty_report() {
   proto::MemberReport report;
   *report.mutable_server() = server.get_local_server();
@@ -88,7 +93,9 @@ proto::MemberReport AgentContext::make_empty_report() {
   report.set_is_draining(ledger.is_draining());
   report.set_is_stopping(is_stopping);
   report.set_free_metadata_bytes(layout_store.get_free_bytes());
-  report.set_unsold_bytes(market::get_unsold_bytes(ledger.get_bid()));
+  proto::Bid totals = ledger.get_totals();  // A complete bid would read the status of every grant.
+  totals.set_standby_bytes(get_borrowed_bytes());
+  report.set_unsold_bytes(market::get_unsold_bytes(totals));
   report.set_device_iops(ledger.get_totals().device_iops());
   report.set_write_surcharge(ledger.get_totals().write_surcharge());
   report.set_lacks_granted_space(lacks_granted_space);
@@ -259,6 +266,7 @@ void PoolMember::apply_catalog_header(const proto::PoolLayout& catalog) {
 }
 
 proto::MemberReport PoolMember::make_report(uint64_t base_sequence) {
+  FEDPOOL_COVER("pool.member_report");
   proto::MemberReport report = context_.make_empty_report();
   report.set_catalog_revision(catalog_revision_);
   report.set_roster_digest(context_.layout_store.load_roster(pool_id_).members_digest());
@@ -272,7 +280,26 @@ proto::MemberReport PoolMember::make_report(uint64_t base_sequence) {
     if (const auto status = context_.replica_host.get_status(grant_id)) set_replica_status(grant, *status);
   }
   report_delta_.reduce_report(report, base_sequence);
+  reported_byte_sum_ = sum_byte_counts();
   return report;
+}
+
+uint64_t PoolMember::sum_byte_counts() const {
+  uint64_t byte_count = 0;
+  for (const GrantId grant_id : grant_ids_) {
+    const auto held = context_.ledger.get_grants().find(grant_id);
+    if (held == context_.ledger.get_grants().end() || held->second.is_standby()) continue;
+    if (const auto status = context_.replica_host.get_status(grant_id); status && status->is_current)
+      byte_count += status->used_bytes + status->slot_bytes + status->slot_index_bytes;
+  }
+  return byte_count;
+}
+
+void PoolMember::report_usage_change() {
+  if (is_report_due_ || manager_address_.empty() || sum_byte_counts() == reported_byte_sum_) return;
+  proto::ReportMemberRequest request;
+  *request.mutable_report() = make_report();
+  notify_manager(std::move(request));
 }
 
 void PoolMember::schedule_report() {

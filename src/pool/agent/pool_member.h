@@ -30,6 +30,8 @@ struct AgentContext {
   Condition catalog_changed{server.runtime};
 
   // Returns a report without grants.
+  // See proto::Bid.standby_bytes.
+  [[nodiscard]] uint64_t get_borrowed_bytes() const;
   proto::MemberReport make_empty_report();
   // Limits the rate of the whole fleet, because in an overload every member fails to report at once.
   bool try_acquire_directory_call();
@@ -57,6 +59,9 @@ class PoolMember {
   // May omit the grants that are unchanged since the report `base_sequence`.
   [[nodiscard]] proto::MemberReport make_report(uint64_t base_sequence = 0);
   void schedule_report();
+  // Sends a report if the byte counts of the replicas differ from those in the last one. It does not search for the
+  // manager, because the successor of a failed one fetches the reports.
+  void report_usage_change();
   // Sends one report to the voters that the directory names.
   void start_directory_report() {
     directory_report_.spawn([this]() -> Task<> { (co_await report_through_directory()).IgnoreError(); });
@@ -93,6 +98,7 @@ class PoolMember {
   void record_rebuild(uint64_t term);
   void adopt_catalog(proto::PoolLayout catalog);
   Task<> fetch_catalog_from(proto::ServerRef server);
+  [[nodiscard]] uint64_t sum_byte_counts() const;
   Task<> run_reports();
   // A failure clears manager_address_, except for a timeout with `may_be_late`.
   Task<Status> send_report(std::vector<Address> addresses, bool may_be_late = false);
@@ -104,6 +110,7 @@ class PoolMember {
   std::set<GrantId> grant_ids_;
   std::set<GrantId> salvage_grant_ids_;  // See proto::UpdateMemberRequest.
   ReportDelta report_delta_;
+  uint64_t reported_byte_sum_ = 0;
   std::string pool_name_;
   uint64_t catalog_revision_ = 0;
   std::map<uint32_t, uint32_t> object_counts_;  // By shard_index, according to the catalog.

@@ -13,7 +13,6 @@ namespace fedpool::pool {
 namespace {
 
 constexpr Duration kMovePollInterval = 1s;
-constexpr uint64_t kMovePollsPerUsagePoll = 5;
 constexpr Duration kLargeRosterInterval = 60s;
 // Several times the processor time of a delivery and its confirmation.
 constexpr Duration kCatalogDelayPerMember = 500us;
@@ -183,17 +182,14 @@ void Manager::update_preferred_voters() {
   context_.group.set_preferred_voters(std::move(servers));
 }
 
-// Members report changes of state by themselves, but not changes of byte counts.
+// Members do not report the progress of a move by themselves.
 Task<> Manager::poll_members() {
-  for (uint64_t poll_count = 1;; ++poll_count) {
+  while (true) {
     co_await sleep_until(
         context_.server.runtime,
         context_.server.runtime.get_next_tick(context_.observations.fleet_size.scale_period(kMovePollInterval)));
     maybe_publish_roster();
     if (context_.is_overloaded()) continue;
-    if (poll_count % kMovePollsPerUsagePoll == 0 && std::exchange(has_unpolled_writes_, false)) {
-      for (auto& [server_id, session] : sessions_) session.request_report();
-    }
     for (const uint32_t shard_index : context_.observations.shard_index.get_moving_shards()) {
       for (const auto* replica : list_new_replicas(context_.state.get_shards()[shard_index]))
         sessions_.at(get_server_id(replica->server())).request_report();

@@ -287,7 +287,6 @@ proto::ReportTrafficRequest::Response Manager::record_traffic(const proto::Repor
   if (has_inherited_latency_miss() && report.late_count() > report.within_budget_count() / 2)
     inherited_miss_end_time_ = std::max(inherited_miss_end_time_, now + kLatencyWindow / kRecurringPeriodCount);
   record_late_servers(context_, report);
-  has_unpolled_writes_ |= report.write_count() > 0;
   for (const uint64_t grant_id : report.blocking_grant_ids()) {
     context_.observations.blocking_grants[GrantId{grant_id}] = now + kBlockingReportLifetime;
     if (const std::optional<ServerId> holder = notify_grant_change(GrantId{grant_id}))

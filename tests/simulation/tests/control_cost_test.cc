@@ -113,6 +113,31 @@ TEST(PoolTraffic, OfConcurrentVolumeCreationsIsShared) {
   EXPECT_LT(count_calls(32), 4 * single_count);
 }
 
+TEST(MemberReports, FollowNewDataButNotOverwrites) {
+  WidePool pool(4);
+  LoadedCluster& cluster = pool.cluster;
+  const auto write_volume = [&] {
+    Buffer data = Buffer::allocate(kMiB);
+    std::ranges::generate(data, std::ref(cluster.get_admin_process().get_random()));
+    return cluster.run_task(cluster.get_gateways().front().write("db", "other", 0, data));
+  };
+  cluster.advance_time(20s);
+  ASSERT_OK(write_volume());
+  cluster.advance_time(8s);
+  EXPECT_EQ(cluster.get_pool_status(pool.pool_id).used_bytes(), kMiB);
+
+  const uint64_t initial_count = test_hooks::get_coverage_counts().at("pool.member_report");
+  for (int second = 0; second < 120; ++second) {
+    ASSERT_OK(write_volume());
+    cluster.advance_time(1s);
+  }
+  // The routine reports have an interval of 30 s.
+  const proto::PoolStatus status = cluster.get_pool_status(pool.pool_id);
+  std::set<std::string> names(status.members().begin(), status.members().end());
+  names.insert(status.standbys().begin(), status.standbys().end());
+  EXPECT_LT(test_hooks::get_coverage_counts().at("pool.member_report") - initial_count, 6 * names.size());
+}
+
 TEST(LayoutLookup, CallsNoMemberDuringAnElection) {
   WidePool pool(4);
   pool.cluster.advance_time(20s);

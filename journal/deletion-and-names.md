@@ -40,7 +40,7 @@ A client that reconnects with `POOL/VOLUME` can write to a later volume of that 
 | Option | Result |
 |---|---|
 | Refuse a short name that was used before | It breaks a script that recreates a volume and fills it, which the manual promises. |
-| Pin the name to a volume in the gateway | The pin is lost at the gateway's restart, which is the usual cause of a reconnect. |
+| Pin the name to a volume in the gateway | [Added later](bugs/deletion_guard/short-name-reaches-later-volume.md), per client and in the state directory. |
 | Refuse all short names | It breaks every documented client of 0.4.1. |
 | Show `POOL/VOLUME/ID` in every command and example, and refuse short names with `--require-volume-id` | Chosen. |
 

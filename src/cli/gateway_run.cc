@@ -103,15 +103,19 @@ struct PoolLimits {
   SharedRegistry<std::string, nbd::Usage> usage_by_pool;
   std::shared_ptr<nbd::Usage> gateway_usage = std::make_shared<nbd::Usage>();
   uint64_t persistent_id = 0;
+  std::shared_ptr<nbd::ShortNameTable> short_names;
 };
 
 nbd::ServerOptions make_server_options(const Arguments& arguments, const PoolLimits& limits,
+                                       const directory::DirectoryClient& directory,
                                        nbd::RouteFunction route_export = nullptr) {
   return {.memory_limit_bytes = arguments.get_number("--memory-limit"),
           .gateway_usage = limits.gateway_usage,
           .usage_by_pool = limits.usage_by_pool,
           .serial_poll_duration = arguments.get_duration("--serial-poll"),
-          .route_export = std::move(route_export)};
+          .route_export = std::move(route_export),
+          .short_names = limits.short_names,
+          .get_cluster_id = [&directory] { return directory.get_cluster_id(); }};
 }
 
 // The NBD and vhost-user servers of one thread.
@@ -126,10 +130,10 @@ struct VolumeService {
                                              .stages = limits.stages,
                                              .key_service = keys.get(),
                                              .persistent_id = limits.persistent_id})),
-        nbd_server(nbd::create_server(runtime, *catalog,
-                                      make_server_options(session.arguments, limits, std::move(route_export)))),
+        nbd_server(nbd::create_server(
+            runtime, *catalog, make_server_options(session.arguments, limits, directory, std::move(route_export)))),
         vhost_server(std::make_unique<vhost::Server>(runtime, *catalog, *nbd_server,
-                                                     make_server_options(session.arguments, limits))) {
+                                                     make_server_options(session.arguments, limits, directory))) {
     runtime.enable_clock_cache();
   }
 
@@ -214,7 +218,12 @@ Task<Status> serve_volumes(size_t pool_thread_count, Session session) {
     log_warning("exclusive volumes do not exclude another gateway of this name; set --state-dir: {}",
                 get_message(identity.status()));
   }
-  const PoolLimits limits{.persistent_id = identity.ok() ? identity->persistent_id : 0};
+  const auto short_names = identity.ok() ? load_short_names(*identity) : identity.status();
+  if (!short_names.ok())
+    log_warning("a client that reconnects with a short name may reach a later volume: {}",
+                get_message(short_names.status()));
+  const PoolLimits limits{.persistent_id = identity.ok() ? identity->persistent_id : 0,
+                          .short_names = short_names.value_or(nullptr)};
   VolumeService service(session, limits, [&](const ExportName& name) -> nbd::TransferFunction {
     Mailbox* const mailbox = &mailboxes[router.get_thread_index(name)];
     if (mailbox == &mailboxes.back()) return nullptr;

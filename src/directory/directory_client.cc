@@ -255,6 +255,8 @@ class DirectoryClient::Implementation {
     }
   }
 
+  [[nodiscard]] uint64_t get_cluster_id() const { return cluster_id_; }
+
   Task<Status> wait_for_cluster(Duration timeout) {
     rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kForeground);
     for (const TimePoint deadline = runtime_.get_time() + timeout; !leader_client_;) {
@@ -351,6 +353,7 @@ class DirectoryClient::Implementation {
       const auto& voters = response->cluster().directory_voters();
       if (const consensus::GroupId group_id = get_directory_group_id(response->cluster()); group_id != group_id_) {
         group_id_ = group_id;
+        cluster_id_ = response->cluster().cluster_id();
         leader_client_ =
             std::make_shared<consensus::LeaderClient>(runtime_, endpoint_, group_id, std::vector<proto::ServerRef>());
       }
@@ -378,6 +381,7 @@ class DirectoryClient::Implementation {
   rpc::Endpoint& endpoint_;
   std::vector<Address> join_addresses_;
   consensus::GroupId group_id_{};
+  uint64_t cluster_id_ = 0;
   std::shared_ptr<consensus::LeaderClient> leader_client_;
   bool is_location_stale_ = true;
   LayoutFinder finder_;
@@ -391,6 +395,8 @@ DirectoryClient::DirectoryClient(Runtime& runtime, rpc::Endpoint& endpoint, std:
 DirectoryClient::~DirectoryClient() = default;
 
 Task<Status> DirectoryClient::wait_for_cluster(Duration timeout) { return implementation_->wait_for_cluster(timeout); }
+
+uint64_t DirectoryClient::get_cluster_id() const { return implementation_->get_cluster_id(); }
 
 Task<Address> DirectoryClient::locate_server(proto::ServerRef server) {
   return implementation_->locate_server(std::move(server));

@@ -32,6 +32,8 @@ class DirectoryClient {
   // Returns once any server has named the directory. Waits up to `timeout` while the join addresses do not answer or
   // are not initialized.
   Task<Status> wait_for_cluster(Duration timeout);
+  // Returns 0 before that.
+  [[nodiscard]] uint64_t get_cluster_id() const;
 
   // See membership::FleetClient::locate_servers(). Needs no directory.
   Task<Address> locate_server(proto::ServerRef server);

@@ -22,6 +22,14 @@ std::string identify_client(const Stream& stream) {
   return process_id != 0 ? std::to_string(process_id) : parse_peer_host(stream);
 }
 
+Status check_short_name(const ServerOptions& options, Attachment& attachment, bool has_short_name) {
+  if (options.short_names == nullptr || attachment.name.is_snapshot()) return absl::OkStatus();
+  const auto entry = ShortNameTable::make_entry(options.get_cluster_id(), attachment.client_name, attachment.name);
+  if (has_short_name) return options.short_names->check_entry(attachment.short_name_entry.emplace(entry));
+  options.short_names->erase_outdated_entry(entry);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 Task<> ExportPosition::wait_before_first_request() {
@@ -129,13 +137,17 @@ Task<> Connection::run_transmission(Attachment attachment) {
     attachment.open_time = now;
     attachment.open_fence_number = fence_number;
   }
-  attachment.client_name = identify_client(channel_.get_stream());
+  if (attachment.short_name_entry) context_.options.short_names->add_connection(*attachment.short_name_entry);
   channel_.get_stream().write_copy(to_bytes(attachment.last_reply));
   ExportPosition position(context_, export_name);
   attachment.volume->add_connection();
   bool has_client_closed = false;
+  bool is_peer_closed = false;
   // The client of a stopping gateway has not detached, so its volume must stay guarded against a deletion.
   const absl::Cleanup remove_connection = [&] {
+    if (attachment.short_name_entry)
+      context_.options.short_names->remove_connection(*attachment.short_name_entry,
+                                                      has_client_closed || is_peer_closed);
     if (is_gateway_stopping_) return;
     if (!has_client_closed) attachment.volume->record_interruption();
     attachment.volume->remove_connection();
@@ -148,6 +160,7 @@ Task<> Connection::run_transmission(Attachment attachment) {
   co_await position.wait_before_first_request();
   co_await transmission_->serve_requests([&] { return position.try_begin_reads(); });
   has_client_closed = transmission_->has_client_closed();
+  is_peer_closed = channel_.is_peer_closed();
 }
 
 Task<Result<std::shared_ptr<client::Volume>>> Connection::reopen_volume(const Attachment& attachment) {
@@ -168,7 +181,11 @@ Task<> Connection::transfer_connection(Attachment attachment, TransferFunction t
 }
 
 Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
-  Negotiation negotiation(context_.runtime, channel_, context_.catalog);
+  Negotiation negotiation(context_.runtime, channel_, context_.catalog,
+                          [this](Attachment& attachment, bool has_short_name) {
+                            attachment.client_name = identify_client(channel_.get_stream());
+                            return check_short_name(context_.options, attachment, has_short_name);
+                          });
   if (!co_await negotiation.exchange_greeting()) co_return std::nullopt;
   if (!requires_tls) co_return co_await negotiation.negotiate_export(socket_pool_);
 

@@ -200,16 +200,19 @@ Task<Result<Attachment>> Negotiation::open_export(std::string export_name) {
   const auto volume = co_await wait_for_catalog(open_volume_or_snapshot(catalog_, *name));
   if (!volume.ok())
     co_return absl::IsNotFound(volume.status()) ? make_missing_export_error(export_name) : volume.status();
+  const bool has_short_name = name->unique_id.empty();
   name->unique_id = (*volume)->get_unique_id();
   if (name->is_snapshot()) name->snapshot_id = static_cast<const client::Snapshot&>(**volume).get_snapshot_id();
   if (permitted_pool_ && !is_volume_of_pool(name->unique_id, permitted_pool_->pool_id)) {
     co_return make_missing_export_error(export_name);
   }
-  co_return Attachment{.name = *std::move(name),
-                       .volume = *volume,
-                       .size_bytes = (*volume)->get_size_bytes(),
-                       .has_structured_replies = has_structured_replies_,
-                       .has_allocation_context = allocation_export_ == export_name};
+  Attachment attachment{.name = *std::move(name),
+                        .volume = *volume,
+                        .size_bytes = (*volume)->get_size_bytes(),
+                        .has_structured_replies = has_structured_replies_,
+                        .has_allocation_context = allocation_export_ == export_name};
+  FEDPOOL_CO_RETURN_IF_ERROR(admit_client_(attachment, has_short_name));
+  co_return attachment;
 }
 
 // Omits a pool that is unavailable, unless all are.

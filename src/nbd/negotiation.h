@@ -3,6 +3,7 @@
 #include "client/volume.h"
 #include "nbd/channel.h"
 #include "nbd/protocol.h"
+#include "nbd/short_name_table.h"
 
 namespace fedpool::nbd {
 
@@ -15,6 +16,7 @@ struct Attachment {
   bool has_allocation_context = false;
   // The earlier snapshots whose changes are selected. Their contexts are numbered from kFirstDirtyContextId.
   std::vector<uint64_t> base_snapshot_ids;
+  std::optional<ShortNameTable::Entry> short_name_entry;
   // The end of the handshake, which the thread that serves the volume sends.
   std::string last_reply;
   // When the client was last seen connected. It cannot have sent a request before, because it awaited the last reply.
@@ -40,8 +42,11 @@ struct PermittedPool {
 // and is extended by the time spent waiting for the catalog.
 class Negotiation {
  public:
-  Negotiation(Scheduler& scheduler, Channel& channel, client::VolumeCatalog& catalog)
-      : scheduler_(scheduler), channel_(channel), catalog_(catalog) {}
+  // May refuse or complete an attachment.
+  using AdmitFunction = std::function<Status(Attachment&, bool has_short_name)>;
+
+  Negotiation(Scheduler& scheduler, Channel& channel, client::VolumeCatalog& catalog, AdmitFunction admit_client)
+      : scheduler_(scheduler), channel_(channel), catalog_(catalog), admit_client_(std::move(admit_client)) {}
 
   Task<bool> exchange_greeting();
   // Refuses every option until it has acknowledged STARTTLS.
@@ -71,6 +76,7 @@ class Negotiation {
   Scheduler& scheduler_;
   Channel& channel_;
   client::VolumeCatalog& catalog_;
+  AdmitFunction admit_client_;
   std::optional<PermittedPool> permitted_pool_;
   uint32_t option_ = 0;
   Buffer payload_;

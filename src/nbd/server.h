@@ -32,6 +32,9 @@ struct ServerOptions {
   Duration serial_poll_duration{};
   // Optional. Returns how to reach the server that serves an export, or null for this server.
   RouteFunction route_export;
+  // Optional. All servers of a gateway share it. `get_cluster_id` is called once the catalog has opened a volume.
+  std::shared_ptr<ShortNameTable> short_names;
+  std::function<uint64_t()> get_cluster_id;
 };
 
 // A connection's position among those to its volume. An NBD client may close after DISC without waiting for its

@@ -68,6 +68,29 @@ def test_server_and_gateway_from_after_the_backup_have_no_effect(fleet: Fleet) -
     assert create_later_volume(fleet) != later_export_name
 
 
+@pytest.mark.xfail(raises=nbd.Error, reason="only a new secret excludes a newer server; an election decides otherwise")
+def test_newer_server_with_the_same_secret_repeats_no_deletion(fleet: Fleet) -> None:
+    fleet.start_cluster(rack_count=4)
+    fleet.create_volume("db", "1MiB", iops=100)
+    names = fleet.list_server_names()
+    fleet.stop_processes("gateway", *names)
+    backup = {name: fleet.copy_disk(name) for name in names}
+    fleet.start_processes(*names)
+    fleet.add_server("newer", "r4")
+    wait_until(lambda: "newer" in fleet.cli.get_pool("db")["voters"], "the new voter")
+    fleet.cli.run("pool", "delete", "db", "--force")
+    time.sleep(3)
+    fleet.cut_power(*names, "newer")
+    for name in names:
+        fleet.restore_disk(name, backup[name])
+        directory = fleet.nodes[name].host.host_record_directory
+        shutil.rmtree(directory)
+        directory.mkdir()
+    fleet.start_processes("newer", *names, "gateway")
+    time.sleep(15)
+    fleet.connect_volume("db/disk").pread(1, 0)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore with the host records looks like a reboot")
 def test_export_name_does_not_repeat_after_a_restore_with_the_host_records(fleet: Fleet) -> None:
     fleet.start_cluster(rack_count=3)

@@ -11,7 +11,8 @@ from harness.fleet import Fleet
 
 def recreate_volume(fleet: Fleet) -> str:
     fleet.cli.run("volume", "delete", "db/disk", "--force")
-    return str(fleet.cli.run_json("volume", "create", "db/disk", "--size=1MiB")["export"])
+    fleet.cli.run("volume", "create", "db/disk", "--size=1MiB")
+    return str(fleet.cli.run_json("volume", "show", "db/disk")["export"])
 
 
 def write_short_name(fleet: Fleet, gateway_name: str = "gateway") -> nbd.NBD:

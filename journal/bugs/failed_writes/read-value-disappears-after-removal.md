@@ -63,3 +63,10 @@ takeover, which gateways of 0.3.0 and 0.4.0 do not write.
 That read breaks no guarantee: the write is still in progress, so it is linearizable, and the value stays while a majority survives
 (`AbortedWrite.PendingWriteStaysVisibleOnceALaterEpochHasStoredItAgain`). Only a confirmed recovery from the loss of both holders takes it back,
 which is [A3](../../../docs/guarantees.md#a3-a-confirmed-recovery).
+
+## A restored host
+
+The same happens if one holder's host is restored whole, and the other is absent. No fix has one round per write. With A cut off, B and C
+cannot tell an acknowledged write from one that A lacks, so the read must return `v2`. A and the restored C then have the state that
+follows an ordinary reboot without that write, in which they must serve `v1`. A commit mark before each acknowledgment would separate
+the first two; its cost was measured for [a damaged last commit](../corruption/damaged-last-commit-rolls-back.md). It was not built again.

@@ -13,5 +13,5 @@
 - **Test:** `Encryption.EmptyKeyServiceGetsNoKeyWhileAnotherPoolHasOne`.
 - **Open:** a second tester showed the remainder: the cluster's first key, below a mount point that is not in `/etc/fstab`
   (`test_first_key_of_a_cluster_is_not_stored_below_a_mount_point`). That directory equals the correct one of a single host,
-  so only a marker from the operator can tell them apart. It would make every set-up of 0.5.0 without a key fail, and was
-  not built.
+  so only a marker from the operator can tell them apart. That was built: the program refused an empty directory that is no mount
+  point. The tester's script then passed, but 9 of the tests that follow the manual of 0.5.0 got no first key. It is not merged.

@@ -30,7 +30,8 @@ the only client. vhost-user could afford no error, so it took none of them for o
 - Writers that alternate within a second store a shared record, and pay nothing further. A writer's first record always
   has its name, so that a guest that boots right after an import is the only writer.
 - Members mark the epoch of a 0.5.0 gateway as shared at its fence. Marking it at its first write would spare its readers,
-  but a settlement can spread a write that only a minority has, without that minority's mark.
+  but a settlement can spread a write that only a minority has, without that minority's mark. A fence of all members
+  [can show](bugs/mixed_versions/reader-of-previous-release-fails-write.md) that it has only read.
 - A new gateway that only reads says so in its fence even if it has not seen the version gate. The task runner of a
   server has a new endpoint for each task, and would otherwise have counted as a writer.
 - The source of a live migration has requests that no gateway ever started. Treating them as started would fail the
@@ -49,9 +50,9 @@ the only client. vhost-user could afford no error, so it took none of them for o
 - With a second writer in the shard, a block that a settlement has stored again still counts as written. So does a
   guest's own recent write, if two guests of one gateway interleave.
 - A guest registers in each shard within milliseconds of its start. If its gateway dies before that, and the guest then
-  migrates, the source is not recognized in that shard, and the destination may fail a started write.
+  migrates, the destination may fail a started write.
 - Another guest of a shared volume cannot tell that it is not the source. Its waiting writes fail after a restart of its
   gateway, in the shards that it has not written since the migration.
-- Without a started request, the ring has no tag. If the source runs a queued write before the destination starts, and
-  another guest overwrites it, the destination repeats it. No bits of the ring are left for a permanent tag.
+- Without a started request, the ring has no tag, and [a digest of its indices](bugs/repeated_writes/sides-of-a-migration-miss-each-other.md)
+  replaces it.
 - The source's tag in the ring has 16 bits. The destination takes one other guest in 65,535 for the source.

@@ -173,10 +173,12 @@ void CommitState::merge(const proto::CommitState& other) {
   set_incomplete_blocks(epoch, parse_extent_values(values, epoch).value_or(ExtentList()));
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
   const proto::LastWriter& writer = other.last_writer();
-  merge_last_writer({{writer.epoch(), writer.sequence()},
-                     writer.writer_id(),
-                     writer.has_earlier_writes(),
-                     {writer.migration_epoch(), writer.migration_sequence()}});
+  merge_last_writer(
+      {{writer.epoch(), writer.sequence()},
+       writer.writer_id(),
+       writer.has_earlier_writes(),
+       {writer.migration_epoch(), writer.migration_sequence()},
+       {writer.ring_digest(), static_cast<uint16_t>(writer.ring_writer_tag()), writer.is_ring_migrated()}});
 }
 
 proto::CommitState make_last_writer_message(const LastWriter& record) {
@@ -189,6 +191,9 @@ proto::CommitState make_last_writer_message(const LastWriter& record) {
   writer.set_has_earlier_writes(record.has_earlier_writes);
   writer.set_migration_epoch(record.migration_version.epoch);
   writer.set_migration_sequence(record.migration_version.sequence);
+  writer.set_ring_digest(record.ring.digest);
+  writer.set_ring_writer_tag(record.ring.writer_tag);
+  writer.set_is_ring_migrated(record.ring.is_migrated);
   return message;
 }
 

@@ -21,6 +21,14 @@ struct LastWriter {
   bool has_earlier_writes = false;
   // The highest `version` with which the destination of a live migration has registered for the first time.
   Version migration_version;
+  // The latest guest that has started with unfinished requests. Both sides of a migration have the same digest.
+  struct Ring {
+    uint32_t digest = 0;  // 0 if there is no such guest.
+    uint16_t writer_tag = 0;
+    bool is_migrated = false;  // The guest was the destination.
+
+    bool operator==(const Ring&) const = default;
+  } ring;
 
   bool operator==(const LastWriter&) const = default;
 

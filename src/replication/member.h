@@ -65,6 +65,15 @@ struct VolumeState {
   uint64_t stored_exception_digest = 0;
   std::vector<VersionRange> empty_seals;  // Sorted. The member stores no version within these.
   uint64_t void_write_count = 0;
+  uint64_t written_epoch = 0;  // See proto::FenceRequest::Response.
+  // The last writer before the consecutive fences of gateways that do not register, and the mark of the latest one.
+  struct FenceMarks {
+    LastWriter previous;
+    uint64_t first_epoch = 0;
+    Version version;
+    std::set<GrantId> grant_ids;  // Of the members in their configs.
+  };
+  std::unique_ptr<FenceMarks> fence_marks;
   uint64_t released_epoch = 0;  // The member has released the reversible writes of the lower epochs.
 
   [[nodiscard]] bool has_unstored_exceptions() const {

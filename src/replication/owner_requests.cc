@@ -62,6 +62,8 @@ ReplyStatus check_writer(const Member& member, VolumeState& state, const Request
 }
 
 void set_owner(const Member& member, VolumeState& state, uint64_t epoch, uint64_t owner_id, const rpc::LinkPtr& link) {
+  // An earlier process may have received the writes of the lower epochs.
+  if (state.owner_id == 0) state.written_epoch = state.epoch;
   if (epoch != state.epoch) {
     state.earlier_write_count = member.get_write_count();
     member.remember_epoch(epoch);
@@ -340,8 +342,33 @@ bool share_epoch(const Member& member, VolumeState& state, const proto::FenceReq
       !member.get_context().endpoint.is_version_gate_open()) {
     return false;
   }
+  const LastWriter previous = state.commit_state.get_last_writer();
   state.commit_state.merge_last_writer({.version = get_epoch_start(request.epoch())});
+  if (!state.fence_marks || state.fence_marks->version != previous.version)
+    state.fence_marks = std::make_unique<VolumeState::FenceMarks>(VolumeState::FenceMarks{previous, request.epoch()});
+  state.fence_marks->version = get_epoch_start(request.epoch());
+  for (const auto* members :
+       {&request.config().replicas(), &request.config().next_replicas(), &request.config().standbys()}) {
+    for (const proto::ShardMember& entry : *members) state.fence_marks->grant_ids.insert(GrantId{entry.grant_id()});
+  }
   return true;
+}
+
+// Lets the owner ignore the marks of share_epoch() if every member reports that their gateways have only read.
+void attach_fence_marks(proto::FenceRequest::Response& response, const Member& member, const VolumeState& state) {
+  response.set_written_epoch(state.written_epoch);
+  if (!state.fence_marks || state.fence_marks->version != state.commit_state.get_last_writer().version) return;
+  // A member that has left may have received a write.
+  const auto has_left = [&](GrantId grant_id) { return !member.get_quorum()->find_member(grant_id); };
+  if (std::ranges::any_of(state.fence_marks->grant_ids, has_left)) return response.set_written_epoch(UINT64_MAX);
+  response.set_marked_epoch(state.fence_marks->first_epoch);
+  *response.mutable_unmarked_state() = make_last_writer_message(state.fence_marks->previous);
+}
+
+// A zeroing of unwritten blocks sends only a probe. A settlement's rewrites change no contents.
+bool may_change_contents(const RequestHeader& header) {
+  if (header.type != FrameType::kWrite) return (header.probe_flags & RequestHeader::kStoredVersions) != 0;
+  return (header.probe_flags & (RequestHeader::kRewrite | RequestHeader::kTenant)) != RequestHeader::kRewrite;
 }
 
 void serve_release(Member& member, const RequestHeader& header) {
@@ -387,6 +414,7 @@ Task<> serve_frame(MemberPtr member, rpc::LinkPtr link, Request request) {
     VolumeState& state = *member->get_volume_state(header.volume_id);
     set_owner(*member, state, header.version.epoch, header.owner_id, link);
     apply_watermark(*member, state, header);
+    if (may_change_contents(header)) state.written_epoch = state.epoch;
     status = check_writer(*member, state, header, *link);
     // A running write of an earlier owner will still count toward that owner's quorum, so this owner must see it.
     if (header.type != FrameType::kWrite && member->is_any_write_running(state.earlier_write_count)) {
@@ -467,6 +495,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   if (!is_granted) co_return response;
   *response.mutable_commit_state() = state->commit_state.to_message();
   response.set_has_unstored_exceptions(state->has_unstored_exceptions());
+  attach_fence_marks(response, member, *state);
   state->commit_state.merge(request.commit_state());
   response.set_is_current(member.is_current());
   response.set_owner_start_epoch(state->owner_start_epoch);

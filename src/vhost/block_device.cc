@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/checksum.h"
 #include "base/log.h"
 #include "pool/state/retention.h"
 #include "replication/writer_record.h"
@@ -219,6 +220,15 @@ void BlockDevice::start_writer() {
     writer_->mark_migrated(writer_tag);
     if (std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.ring.is_holder(); }))
       record_->claim_state = ClaimState::kMigrated;
+  }
+  if (std::ranges::any_of(queues_, [](const auto& entry) { return entry.second.ring.has_inherited_chain(); })) {
+    std::vector<uint16_t> indices;
+    for (const auto& [index, queue] : queues_) {
+      indices.resize(std::max<size_t>(indices.size(), index + 1));
+      indices[index] = queue.ring.get_used_index();
+    }
+    writer_->set_ring_digest(
+        compute_crc32c({reinterpret_cast<const uint8_t*>(indices.data()), indices.size() * sizeof(uint16_t)}) | 1);
   }
   is_recovering_ = true;
   advance_recovery();

@@ -70,6 +70,7 @@ class Virtqueue {
   // Whether the driver expects an interrupt for the completions since the previous call.
   [[nodiscard]] bool take_interrupt();
 
+  [[nodiscard]] uint16_t get_used_index() const { return used_index_; }
   [[nodiscard]] uint16_t get_next_available_index() const { return next_available_index_; }
 
  private:

@@ -280,14 +280,40 @@ def test_saved_guest_is_restored_together_with_its_snapshot(fleet: Fleet, guest:
     assert run_write(restored, b"b") == 0
 
 
-def test_destination_does_not_repeat_a_write_that_the_source_has_run(fleet: Fleet, guest: FrontEnd) -> None:
+def test_source_that_never_registered_does_not_replay_its_write(fleet: Fleet, guest: FrontEnd) -> None:
+    guest.stop_device()
+    guest.reset_device()
+    fleet.pause_processes(*fleet.list_server_names())
+    guest.start_device()
+    fleet.kill_processes("source")
+    fleet.resume_processes(*fleet.list_server_names())
+    status_address = start_write(guest, b"b")
+    migrated = guest.copy_guest()
+    migrated.start_device(get_path(fleet, "destination"))
+    assert migrated.wait_for_status(status_address) == 0
+    assert run_write(migrated, b"c") == 0
+    start_gateway(fleet, "source")
+    guest.start_device(get_path(fleet, "source"))
+    assert guest.wait_for_status(status_address) == STATUS_IO_ERROR
+    assert read_first_byte(fleet) == b"c"
+
+
+@pytest.mark.parametrize("is_other_guest", [False, True])
+def test_destination_does_not_repeat_a_write_that_the_source_has_run(
+    fleet: Fleet, stack: ExitStack, guest: FrontEnd, is_other_guest: bool
+) -> None:
     fleet.kill_processes("source")
     status_address = start_write(guest, b"b")
     migrated = guest.copy_guest()
     start_gateway(fleet, "source")
     guest.start_device(get_path(fleet, "source"))
     guest.wait_for_status(status_address)
-    fleet.connect_volume(VOLUME).pwrite(b"c" * BLOCK_BYTES, 0)
+    if is_other_guest:
+        other = FrontEnd(stack)
+        other.start_device(get_path(fleet, "destination"))
+        assert run_write(other, b"c") == 0
+    else:
+        fleet.connect_volume(VOLUME).pwrite(b"c" * BLOCK_BYTES, 0)
     migrated.start_device(get_path(fleet, "destination"))
     migrated.wait_for_status(status_address)
     assert read_first_byte(fleet) == b"c"

@@ -115,6 +115,9 @@ class FenceRound {
     for (const auto& [index, commit_state] : stored_states_)
       informed[index] = commit_state.has_same_exceptions(state_.commit_state);
     ownership_.set_informed_members(informed);
+    if (result_.granted == route_.get_all() && route_.is_majority(marked_) && written_epoch_ < marked_epoch_) {
+      ownership_.set_unmarked_writer(unmarked_state_.get_last_writer());
+    }
     co_return std::move(result_);
   }
 
@@ -143,6 +146,7 @@ class FenceRound {
       state_.commit_state.merge(response->commit_state());
       if (tail.empty() && !response->has_unstored_exceptions()) stored_states_[index].merge(response->commit_state());
       result_.has_control_block |= response->has_control_block();
+      if (tail.empty()) merge_fence_marks(index, *response);
       result_.owner_start_epochs[index] = response->owner_start_epoch();
       if (tail.empty()) is_current = response->is_current();
       tail.insert(tail.end(), page->begin(), page->end());
@@ -153,6 +157,14 @@ class FenceRound {
     result_.current[index] = is_current;
     result_.granted.set(index);
     result_.tails[index] = std::move(tail);
+  }
+
+  void merge_fence_marks(size_t index, const proto::FenceRequest::Response& response) {
+    written_epoch_ = std::max(written_epoch_, response.written_epoch());
+    if (response.marked_epoch() == 0) return;
+    marked_.set(index);
+    marked_epoch_ = std::min(marked_epoch_, response.marked_epoch());
+    unmarked_state_.merge(response.unmarked_state());
   }
 
   void handle_refusal(size_t index, const proto::FenceRequest::Response& response) {
@@ -172,6 +184,11 @@ class FenceRound {
   FenceOptions options_;
   proto::FenceRequest request_ = make_fence_request(ownership_);
   bool has_refusal_ = false;
+  // See proto::FenceRequest::Response.
+  uint64_t written_epoch_ = 0;
+  MemberSet marked_;
+  uint64_t marked_epoch_ = UINT64_MAX;
+  replication::CommitState unmarked_state_;
   MemberSet taken_;                                           // Has granted the same epoch to another gateway.
   std::map<size_t, replication::CommitState> stored_states_;  // By member index.
   FenceResult result_;

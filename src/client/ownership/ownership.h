@@ -28,7 +28,7 @@ struct OwnerState {
   uint64_t owner_id = gateway.runtime.get_random().draw_id<uint64_t>();
   // The highest epoch that this or another owner is known to have used.
   uint64_t highest_epoch = 0;
-  Version last_write_version;  // The highest that this owner has given to a write.
+  Version last_write_version;                        // The highest that this owner has given to a write.
   TimePoint space_shortage_time = TimePoint::min();  // When a rewrite last failed for lack of space.
   replication::CommitState commit_state;
   replication::ResumptionTokens resumption_tokens;
@@ -86,6 +86,12 @@ class Ownership : private RouteListener {
   [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
   // As its fence has told the members. Otherwise no write of the epoch needs a LastWriter, and none may rely on one.
   [[nodiscard]] bool registers_writers() const { return registers_writers_; }
+  // The last writer of the commit state, or the one before the marks of gateways of 0.5.0 that have only read.
+  [[nodiscard]] const replication::LastWriter& get_actual_writer() const {
+    return unmarked_writer_ ? *unmarked_writer_ : state_.commit_state.get_last_writer();
+  }
+  // The latter holds from the fence until the first registration.
+  void set_unmarked_writer(std::optional<replication::LastWriter> record) { unmarked_writer_ = record; }
   // The watermark is left to the sender.
   [[nodiscard]] replication::RequestHeader make_header(replication::FrameType type) const;
   // Returns the watermark that the member may be sent, which is zero while it is uninformed.
@@ -205,6 +211,7 @@ class Ownership : private RouteListener {
   MemberSet uninformed_members_ = route_->get_all();
   MemberSet deleting_members_;
   MemberSet members_without_snapshot_space_;
+  std::optional<replication::LastWriter> unmarked_writer_;
   bool registers_writers_ = !state_.has_unregistered_writer || state_.gateway.endpoint.is_version_gate_open();
   bool has_ended_ = false;
   bool is_settled_ = false;

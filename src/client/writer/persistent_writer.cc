@@ -63,6 +63,7 @@ void PersistentWriter::finish_recovery() {
 
 void PersistentWriter::maybe_end_recovery() {
   if (may_recover_requests_ || recovered_request_count_ > 0 || !std::exchange(is_recovering_, false)) return;
+  ring_digest_ = 0;
   store_word(state_[kMigrationWord], load_word(state_[kMigrationWord]) & kHasMigrated);
   const uint64_t shard_count = std::min(load_word(state_[kShardCountWord]), kMaxShardCount);
   for (uint32_t index = 0; index < shard_count; ++index) {
@@ -113,15 +114,26 @@ bool PersistentWriter::is_registered(uint32_t shard_index) const {
   return load_word(get_words(shard_index)[kIsRegisteredWord]) != 0;
 }
 
+bool PersistentWriter::must_record_ring(const replication::LastWriter& record) const {
+  return ring_digest_ != 0 && record.ring.digest != ring_digest_;
+}
+
 void PersistentWriter::begin_registration(uint32_t shard_index, const replication::LastWriter& previous,
                                           replication::LastWriter& next) {
   Shard& shard = open_shard(shard_index);
   const std::span<uint64_t> words = get_words(shard_index);
   const uint64_t migration = load_word(state_[kMigrationWord]);
-  if ((migration & kHasInherited) != 0 && !is_registered(shard_index)) {
+  const bool has_inherited = (migration & kHasInherited) != 0;
+  // The other side of a migration has started with the same requests.
+  const bool has_twin =
+      ring_digest_ != 0 && previous.ring.digest == ring_digest_ && previous.ring.writer_tag != get_tag();
+  const bool has_successor = has_twin && previous.ring.is_migrated && !has_inherited;
+  if (ring_digest_ != 0 && !has_successor) next.ring = {ring_digest_, get_tag(), has_inherited};
+  if (has_inherited && !is_registered(shard_index)) {
     // The state of the predecessor is lost, so only the record that this one replaces can clear its requests. That may
     // be of an earlier attempt to register.
-    const auto tag = static_cast<uint16_t>(migration);
+    auto tag = static_cast<uint16_t>(migration);
+    if (tag == 0 && has_twin && !previous.ring.is_migrated) tag = previous.ring.writer_tag;
     // Without a tag, any guest or a gateway of 0.5.0 may be the predecessor.
     const bool is_predecessor =
         tag == 0 || (previous.writer_id != replication::LastWriter::kShared && compute_tag(previous.writer_id) == tag);
@@ -129,13 +141,19 @@ void PersistentWriter::begin_registration(uint32_t shard_index, const replicatio
         !previous.exists() || (!previous.has_earlier_writes && (is_predecessor || previous.writer_id == id_));
     shard.recovered_floor = is_clear && shard.recovered_floor != kLowestFloor ? next.version : kLowestFloor;
     store_floor(shard_index);
+  } else if (previous.is_sole_writer(id_, load_version(words.subspan(kFloorWord)))) {
+    // `next` covers what this writer's own record has covered.
+    if (shard.recovered_floor != Version{}) shard.recovered_floor = next.version;
+    shard.sole_versions = {Version{}, next.version};
+    store_floor(shard_index);
   }
   const Version floor = load_version(words.subspan(kFloorWord));
   next.has_earlier_writes = floor != Version{} && floor < next.version;
   if (is_registered(shard_index)) return;
-  shard.recovered_latest = next.version;
-  store_version(words.subspan(kLatestWord), next.version);
-  if ((migration & kHasMigrated) != 0) next.migration_version = std::max(next.migration_version, next.version);
+  shard.recovered_latest = has_successor ? Version{} : next.version;
+  store_version(words.subspan(kLatestWord), shard.recovered_latest);
+  if ((migration & kHasMigrated) != 0 && !has_successor)
+    next.migration_version = std::max(next.migration_version, next.version);
 }
 
 void PersistentWriter::finish_registration(uint32_t shard_index) {

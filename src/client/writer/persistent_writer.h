@@ -43,12 +43,17 @@ class PersistentWriter {
   // requests. `predecessor_tag` is get_tag() of that ID if it has left started requests, or else 0. Requires that no
   // request has been sent, and that Volume::register_writer() has not been called.
   void mark_migrated(uint16_t predecessor_tag);
+  // Call before the first request if the client's queues have unfinished requests. `digest` is nonzero, and describes
+  // how far they are completed, which is equal on both sides of a migration.
+  void set_ring_digest(uint32_t digest) { ring_digest_ = digest; }
   // Call once every recovered request has a WriteRequest, or has been completed.
   void finish_recovery();
 
   // The rest of the public interface is for the volume. It identifies a shard by an index below kMaxShardCount.
 
   [[nodiscard]] bool is_registered(uint32_t shard_index) const;
+  // Whether this writer must replace `record` although that names it.
+  [[nodiscard]] bool must_record_ring(const replication::LastWriter& record) const;
   // Completes `next`, a record that this writer is about to store over `previous`.
   void begin_registration(uint32_t shard_index, const replication::LastWriter& previous, replication::LastWriter& next);
   void finish_registration(uint32_t shard_index);
@@ -88,6 +93,7 @@ class PersistentWriter {
   std::span<uint64_t> state_;
   uint64_t id_;
   bool is_new_;
+  uint32_t ring_digest_ = 0;  // 0 after the recovery.
   bool is_recovering_ = true;
   bool may_recover_requests_ = true;
   size_t recovered_request_count_ = 0;

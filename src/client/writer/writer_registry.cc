@@ -22,7 +22,7 @@ constexpr size_t kMaxRecentWriterCount = 64;
 
 void WriterRegistry::detect_foreign_writes(const Ownership& ownership) {
   const uint64_t previous_epoch = std::exchange(observed_epoch_, ownership.get_epoch());
-  const LastWriter& record = ownership.get_state().commit_state.get_last_writer();
+  const LastWriter& record = ownership.get_actual_writer();
   if (observed_epoch_ == previous_epoch + 1 || (is_confirmed(record) && record.writer_id != LastWriter::kShared))
     return;
   sole_after_ = replication::get_epoch_start(observed_epoch_);
@@ -50,19 +50,23 @@ Task<Status> WriterRegistry::register_writer(Ownership& ownership, uint64_t writ
 
   replication::CommitState& commit_state = ownership.get_state().commit_state;
   const LastWriter previous = commit_state.get_last_writer();
+  const LastWriter actual = ownership.get_actual_writer();
+  ownership.set_unmarked_writer(std::nullopt);
   // A record that a fence has reported may be on a minority, so it is stored again. It keeps its version, which still
   // covers the requests from before a restart of the gateway.
   const bool keeps_record =
       previous.exists() && !is_first &&
-      (previous.writer_id == LastWriter::kShared ? is_alternating
-                                                 : persistent != nullptr && previous.writer_id == writer_id);
+      (previous.writer_id == LastWriter::kShared
+           ? is_alternating
+           : persistent != nullptr && previous.writer_id == writer_id && !persistent->must_record_ring(previous));
   LastWriter record = previous;
   if (!keeps_record) {
     // A migration's mark must be above the last write of its source, which may have used this epoch.
     record = {.version = ownership.choose_record_version(is_first ? kMaxVersion : previous.version),
               .writer_id = is_alternating ? LastWriter::kShared : writer_id,
-              .migration_version = previous.migration_version};
-    if (persistent != nullptr) persistent->begin_registration(shard_index, previous, record);
+              .migration_version = previous.migration_version,
+              .ring = actual.ring};
+    if (persistent != nullptr) persistent->begin_registration(shard_index, actual, record);
     // Such a record names no guest, so it may follow the unfinished writes of any.
     record.has_earlier_writes |= persistent == nullptr || is_alternating;
     if (is_alternating) FEDPOOL_COVER("writer.record_shared");

@@ -35,6 +35,11 @@ class LastWriterTest : public ShardFixture {
 
   Device& start_device(State& state) { return devices.emplace_back(add_gateway(), state, devices.size() + 100); }
 
+  static Device& set_ring(Device& device, uint32_t digest = 7) {
+    device.writer.set_ring_digest(digest);
+    return device;
+  }
+
   Status run_part(Device& device, WriteRequest& request, uint64_t offset, const Buffer& data) {
     const uint64_t length = data.empty() ? kBlockBytes : data.size();
     return simulation.run_task(device.gateway.volume.write_part(request, offset, length, data, device.gateway));
@@ -274,9 +279,9 @@ TEST_F(LastWriterTest, DestinationOfAMigrationRepeatsOnlyWhatNoOtherWriterHasRep
 struct PausedDestination : LastWriterTest {
   Status run_write_again(const std::function<Status()>& overwrite) {
     EXPECT_OK(write_once(start_device(state), Kind::kNew, 0, make_bytes(1)));
-    EXPECT_OK(write_once(start_device(state), Kind::kQueued, 0, make_bytes(2)));
+    EXPECT_OK(write_once(set_ring(start_device(state)), Kind::kQueued, 0, make_bytes(2)));
     EXPECT_OK(overwrite());
-    return write_once(migrate_guest(destination_state, 0), Kind::kQueued, 0, make_bytes(2));
+    return write_once(set_ring(migrate_guest(destination_state, 0)), Kind::kQueued, 0, make_bytes(2));
   }
 
   State destination_state = make_state();
@@ -288,51 +293,93 @@ TEST_F(PausedDestination, DoesNotReplaceAnNbdClient) {
   EXPECT_EQ(run_write_again([&] { return write_blocks(add_gateway(), 0, 3); }).code(), StatusCode::kUnknown);
 }
 
+TEST_F(PausedDestination, DoesNotReplaceAnotherGuest) {
+  State other_state = make_state();
+  const auto overwrite = [&] { return write_once(start_device(other_state), Kind::kNew, 0, make_bytes(3)); };
+  EXPECT_EQ(run_write_again(overwrite).code(), StatusCode::kUnknown);
+}
+
 using KnownIssueOfPausedDestination = PausedDestination;
 
-TEST_F(KnownIssueOfPausedDestination, TakesAnotherGuestForItsSource) {
+TEST_F(KnownIssueOfPausedDestination, TakesAnotherGuestThatHasReconnectedForItsSource) {
   State other_state = make_state();
-  const Status status =
-      run_write_again([&] { return write_once(start_device(other_state), Kind::kNew, 0, make_bytes(3)); });
+  const Status status = run_write_again(
+      [&] { return write_once(set_ring(start_device(other_state), 9), Kind::kQueued, 0, make_bytes(3)); });
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status");
 }
 
-using KnownIssueOfUnregisteredReader = LastWriterTest;
-
-TEST_F(KnownIssueOfUnregisteredReader, FailsAResentWriteOfTheOnlyWriter) {
-  Device& device = start_device(state);
-  ASSERT_OK(write_once(device, Kind::kNew, 0, make_bytes(1)));
-  cut_links(device.gateway, {0, 1, 2, 3});
-  ASSERT_FALSE(write_once(device, Kind::kNew, 0, make_bytes(2), /*is_completed=*/false).ok());
-  // The fence of 0.5.0 lacks registers_writers, also before a read.
-  for (const size_t index : {0, 1, 2}) {
-    proto::FenceRequest fence;
-    *fence.mutable_config() = config;
-    fence.set_grant_id(to_number(servers[index].grant_id));
-    fence.set_volume_id(to_number(volume_id));
-    fence.set_epoch(replication::get_base_epoch(config.number()) + 1000);
-    fence.set_owner_id(1);
-    fence.set_is_forced(true);
-    const Address& address = config.replicas(static_cast<int>(index)).server().address();
-    ASSERT_TRUE(simulation.run_task(add_gateway().endpoint->call(address, fence, 1s))->is_granted());
-  }
+TEST_F(LastWriterTest, SourceThatNeverRegisteredDoesNotReplayItsWrite) {
+  start_device(state);
   State destination_state = make_state();
-  const Status status =
-      write_once(migrate_guest(destination_state, device.writer.get_tag()), Kind::kStarted, 0, make_bytes(2));
+  Device& destination = set_ring(migrate_guest(destination_state, 0));
+  ASSERT_OK(write_once(destination, Kind::kQueued, 0, make_bytes(2)));
+  ASSERT_OK(write_once(destination, Kind::kNew, 0, make_bytes(3)));
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(write_once(set_ring(start_device(state)), Kind::kQueued, 0, make_bytes(2), /*is_completed=*/false).code(),
+              StatusCode::kUnknown);
+  EXPECT_EQ(read_block(destination.gateway, 0), 3);
+  State later_state = make_state();
+  EXPECT_OK(write_once(set_ring(start_device(later_state), 9), Kind::kQueued, 0, make_bytes(4)));
+}
+
+TEST_F(LastWriterTest, SoleGuestResendsAfterEachOfSeveralReconnections) {
+  leave_started_write();
+  for (const uint32_t digest : {7, 9, 11}) {
+    rewrite_tail(digest == 7 ? 2 : 3);
+    Device& device = set_ring(start_device(state), digest);
+    ASSERT_OK(write_once(device, Kind::kStarted, 0, make_bytes(3), /*is_completed=*/false));
+  }
+  EXPECT_OK(resend_write());
+}
+
+// The guest's write of 2 has reached no member, and then a gateway of 0.5.0 fences the shard.
+struct UnregisteredReader : LastWriterTest {
+  void SetUp() override {
+    LastWriterTest::SetUp();
+    Device& device = start_device(state);
+    ASSERT_OK(write_once(device, Kind::kNew, 0, make_bytes(1)));
+    cut_links(device.gateway, {0, 1, 2, 3});
+    ASSERT_FALSE(write_once(device, Kind::kNew, 0, make_bytes(2), /*is_completed=*/false).ok());
+    // The fence of 0.5.0 lacks registers_writers, also before a read.
+    for (const size_t index : {0, 1, 2, 3}) {
+      proto::FenceRequest fence;
+      *fence.mutable_config() = config;
+      fence.set_grant_id(to_number(servers[index].grant_id));
+      fence.set_volume_id(to_number(volume_id));
+      fence.set_epoch(replication::get_base_epoch(config.number()) + 1000);
+      fence.set_owner_id(1);
+      fence.set_is_forced(true);
+      const Address& address =
+          (index < 3 ? config.replicas(static_cast<int>(index)) : config.standbys(0)).server().address();
+      ASSERT_TRUE(simulation.run_task(add_gateway().endpoint->call(address, fence, 1s))->is_granted());
+    }
+  }
+
+  Status resend_after_migration() {
+    return write_once(migrate_guest(destination_state, devices.front().writer.get_tag()), Kind::kStarted, 0,
+                      make_bytes(2));
+  }
+
+  State destination_state = make_state();
+};
+
+TEST_F(UnregisteredReader, FailsNoResentWriteOfTheOnlyWriter) { EXPECT_OK(resend_after_migration()); }
+
+TEST_F(UnregisteredReader, FailsNoResentWriteInALaterConfig) {
+  commit_config(replication::renew_config(config));
+  simulation.advance_time(1s);
+  EXPECT_OK(resend_after_migration());
+}
+
+using KnownIssueOfUnregisteredReader = UnregisteredReader;
+
+TEST_F(KnownIssueOfUnregisteredReader, CountsAsAWriterWhileAMemberIsAbsent) {
+  stop_server(2);
+  const Status status = resend_after_migration();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status");
 }
 
 using KnownIssueOfMigration = LastWriterTest;
-
-TEST_F(KnownIssueOfMigration, SourceThatNeverRegisteredReplaysItsWrite) {
-  start_device(state);
-  State destination_state = make_state();
-  Device& destination = migrate_guest(destination_state, 0);
-  ASSERT_OK(write_once(destination, Kind::kQueued, 0, make_bytes(2)));
-  ASSERT_OK(write_once(destination, Kind::kNew, 0, make_bytes(3)));
-  const Status status = write_once(start_device(state), Kind::kQueued, 0, make_bytes(2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status");
-}
 
 TEST_F(KnownIssueOfMigration, AnotherGuestOfTheVolumeIsTakenForTheSource) {
   ASSERT_OK(write_once(start_device(state), Kind::kNew, 0, make_bytes(1)));

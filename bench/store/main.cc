@@ -31,6 +31,8 @@ int main(int argc, char** argv) {
   units->add_option("--batch-interval-us", options.batch_interval_us, "Submit writes only at multiples of this time");
   units->add_option("--shaper-p99-ms", options.shaper_p99_ms, "Run the requests through a shaper with this target");
   units->add_flag("--fragmented", options.starts_fragmented, "Start with all data and free space in single blocks");
+  units->add_flag_callback(
+      "--oversold", [&] { options.store.is_oversold = [] { return true; }; }, "As a server with a write cost of 1");
   units->add_flag("--log-device", options.has_log_device, "Add one of 1% of the size and the same speed");
   units->add_option("--snapshot-share", options.snapshot_share, "Share of the blocks that a snapshot retains")
       ->check(CLI::Range(0.0, 1.0));

@@ -16,6 +16,33 @@ StoredExtent find_previous_block(const WriteRecord& write, uint64_t block_index)
 
 }  // namespace
 
+WriteBackCache::Entry* WriteBackCache::find_entry(Key key) const {
+  const auto cell = entries_by_cell_.find(get_cell_key(key));
+  return cell == entries_by_cell_.end() ? nullptr : cell->second[key.second % kCellBlocks].get();
+}
+
+WriteBackCache::Entry& WriteBackCache::add_entry(Key key) {
+  std::unique_ptr<Entry>& entry = entries_by_cell_[get_cell_key(key)][key.second % kCellBlocks];
+  if (!entry) {
+    entry = std::make_unique_for_overwrite<Entry>();
+    entry->key = key;
+    ++entry_count_;
+  }
+  return *entry;
+}
+
+void WriteBackCache::visit_entries(ObjectId object_id, BlockRange blocks,
+                                   absl::FunctionRef<void(const Entry&)> visitor) const {
+  for (uint64_t index = blocks.begin, end = 0; index < blocks.end && entry_count_ > 0; index = end) {
+    end = std::min(blocks.end, round_up(index + 1, kCellBlocks));
+    const auto cell = entries_by_cell_.find(get_cell_key({object_id, index}));
+    if (cell == entries_by_cell_.end()) continue;
+    for (const auto& entry : std::span(cell->second).subspan(index % kCellBlocks, end - index)) {
+      if (entry) visitor(*entry);
+    }
+  }
+}
+
 void WriteBackCache::set_state(Entry& entry, State state) {
   if (entry.is_linked()) --counts_[entry.state];
   entry.unlink();
@@ -33,7 +60,10 @@ void WriteBackCache::release_home(Entry& entry, std::vector<BlockRun>& freed_run
 
 void WriteBackCache::erase_entry(Entry& entry) {
   --counts_[entry.state];
-  entries_.erase(Key(entry.key));
+  --entry_count_;
+  const auto cell = entries_by_cell_.find(get_cell_key(entry.key));
+  cell->second[entry.key.second % kCellBlocks].reset();
+  if (cell->second == CellEntries()) entries_by_cell_.erase(cell);
 }
 
 void WriteBackCache::report_orphan(Key key) { handle_orphan({key.first, {key.second, key.second + 1}}); }
@@ -47,21 +77,18 @@ void WriteBackCache::drop_entry(Entry& entry, std::vector<BlockRun>& freed_runs)
 bool WriteBackCache::is_current(Key key, Version version, uint32_t checksum) const {
   const auto [object_id, block_index] = key;
   const ObjectRange range{object_id, {block_index, block_index + 1}};
-  if (!index_.is_loaded(range)) return false;
   bool is_equal = false;
-  index_.visit_extents(range, [&](const StoredExtent& extent) {
+  const bool is_loaded = index_.try_visit_extents(range, [&](const StoredExtent& extent) {
     is_equal = extent.version == version && extent.has_data() && extent.get_checksum(block_index) == checksum;
     return false;
   });
-  return is_equal;
+  return is_loaded && is_equal;
 }
 
 WriteBackCache::Entry* WriteBackCache::find_neighbor(const Entry& entry, int step) {
-  const auto position = entries_.find({entry.key.first, entry.key.second + step});
-  if (position == entries_.end()) return nullptr;
-  Entry& neighbor = position->second;
-  return neighbor.state == entry.state && neighbor.home == entry.home + step && is_current(neighbor) ? &neighbor
-                                                                                                     : nullptr;
+  Entry* neighbor = find_entry({entry.key.first, entry.key.second + step});
+  const bool is_adjacent = neighbor != nullptr && neighbor->state == entry.state && neighbor->home == entry.home + step;
+  return is_adjacent && is_current(*neighbor) ? neighbor : nullptr;
 }
 
 void WriteBackCache::assign_home(Entry& entry, BlockAddress vacant_home, const StoredExtent& previous,
@@ -87,7 +114,7 @@ void WriteBackCache::assign_home(Entry& entry, BlockAddress vacant_home, const S
 }
 
 void WriteBackCache::add_write(const Change& change, bool caches_all, std::vector<BlockRun>& freed_runs) {
-  if (change.logged_blocks.empty() && !caches_all && entries_.empty()) return;
+  if (change.logged_blocks.empty() && !caches_all && entry_count_ == 0) return;
   const auto& write = std::get<WriteRecord>(change.record);
   std::span<const LoggedBlock> logged_blocks = change.logged_blocks;
   for (uint64_t offset = 0; offset < write.blocks.size(); ++offset) {
@@ -95,14 +122,13 @@ void WriteBackCache::add_write(const Change& change, bool caches_all, std::vecto
     const bool is_logged = !logged_blocks.empty() && logged_blocks.front().block_index == key.second;
     const BlockAddress vacant_home =
         is_logged ? std::exchange(logged_blocks, logged_blocks.subspan(1)).front().home : kNoAddress;
-    if (!is_logged && !caches_all && !entries_.contains(key)) continue;
+    if (!is_logged && !caches_all && find_entry(key) == nullptr) continue;
     const StoredExtent previous = find_previous_block(write, key.second);
     if (!write.replaces(previous.version)) {
       if (vacant_home != kNoAddress) freed_runs.push_back({vacant_home, 1});
       continue;
     }
-    Entry& entry = entries_[key];
-    entry.key = key;
+    Entry& entry = add_entry(key);
     // A stray still returns to the home that it has, but a whole cell has moved.
     if (is_logged || entry.has_write_in_flight() || (entry.has_home() && !change.has_new_cells)) {
       assign_home(entry, vacant_home, previous, freed_runs);
@@ -174,15 +200,13 @@ void WriteBackCache::reserve_homes(uint64_t commit_number, std::vector<BlockRun>
 
 void WriteBackCache::move_block(const Block& block, BlockAddress home, std::vector<BlockRun>& freed_runs) {
   const Key key{block.object_id, block.block_index};
-  const auto present = entries_.find(key);
-  if (!is_current(key, block.version, block.checksum) ||
-      (present != entries_.end() && present->second.has_write_in_flight())) {
+  Entry* const present = find_entry(key);
+  if (!is_current(key, block.version, block.checksum) || (present != nullptr && present->has_write_in_flight())) {
     freed_runs.push_back({home, 1});
     return report_orphan(key);
   }
-  if (present != entries_.end()) drop_entry(present->second, freed_runs);
-  Entry& entry = entries_[key];
-  entry.key = key;
+  if (present != nullptr) drop_entry(*present, freed_runs);
+  Entry& entry = add_entry(key);
   entry.home = home;
   entry.version = block.version;
   entry.checksum = block.checksum;
@@ -191,15 +215,15 @@ void WriteBackCache::move_block(const Block& block, BlockAddress home, std::vect
   set_state(entry, kMoving);
 }
 
-std::optional<BlockAddress> WriteBackCache::find_home(ObjectId object_id, uint64_t block_index, Version version) const {
-  const auto position = entries_.find({object_id, block_index});
-  if (position == entries_.end() || position->second.home == kNoAddress || position->second.version != version)
-    return std::nullopt;
-  return position->second.home;
+void WriteBackCache::visit_homes(ObjectId object_id, BlockRange blocks,
+                                 absl::FunctionRef<void(uint64_t, Version, BlockAddress)> visitor) const {
+  visit_entries(object_id, blocks, [&](const Entry& entry) {
+    if (entry.home != kNoAddress) visitor(entry.key.second, entry.version, entry.home);
+  });
 }
 
 bool WriteBackCache::drop_clean_entries(size_t max_blocks) {
-  for (size_t entry_count = 0; counts_[kClean] > 0 && entries_.size() > max_blocks; ++entry_count) {
+  for (size_t entry_count = 0; counts_[kClean] > 0 && entry_count_ > max_blocks; ++entry_count) {
     if (entry_count == kMaxDroppedEntries) return false;
     erase_entry(queues_[kClean].front());
   }
@@ -244,7 +268,7 @@ WriteBackCache::WriteBack WriteBackCache::start_write_back(Eviction eviction, ui
 
 void WriteBackCache::finish_write_back(const WriteBack& write_back) {
   for (uint64_t block_index = write_back.blocks.begin; block_index < write_back.blocks.end; ++block_index) {
-    Entry& entry = entries_.at({write_back.object_id, block_index});
+    Entry& entry = *find_entry({write_back.object_id, block_index});
     set_state(entry, entry.state == kWritingBack ? kAtHome : kIdle);
   }
 }
@@ -275,11 +299,9 @@ void WriteBackCache::drop_entries(std::vector<BlockRun>& freed_runs) {
 
 void WriteBackCache::visit_blocks(ObjectId object_id, BlockRange blocks,
                                   absl::FunctionRef<void(uint64_t, ByteSpan)> visitor) const {
-  if (entries_.empty()) return;
-  for (uint64_t block_index = blocks.begin; block_index < blocks.end; ++block_index) {
-    const auto position = entries_.find({object_id, block_index});
-    if (position != entries_.end() && is_current(position->second)) visitor(block_index, position->second.data);
-  }
+  visit_entries(object_id, blocks, [&](const Entry& entry) {
+    if (is_current(entry)) visitor(entry.key.second, entry.data);
+  });
 }
 
 }  // namespace fedpool::store

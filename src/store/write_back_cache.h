@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "base/intrusive_list.h"
 #include "store/device_io.h"
@@ -79,11 +79,12 @@ class WriteBackCache {
 
   // Calls `visitor` in order with the block index and the current data of each cached block in `blocks`.
   void visit_blocks(ObjectId object_id, BlockRange blocks, absl::FunctionRef<void(uint64_t, ByteSpan)> visitor) const;
-  [[nodiscard]] size_t get_block_count() const { return entries_.size(); }
-  // Returns the reserved or awaited home of the block, if the cache has it at `version`.
-  [[nodiscard]] std::optional<BlockAddress> find_home(ObjectId object_id, uint64_t block_index, Version version) const;
+  // The same with the cached version, which may be outdated, and the home of each block that has or awaits one.
+  void visit_homes(ObjectId object_id, BlockRange blocks,
+                   absl::FunctionRef<void(uint64_t, Version, BlockAddress)> visitor) const;
+  [[nodiscard]] size_t get_block_count() const { return entry_count_; }
   [[nodiscard]] size_t get_home_count() const {
-    return entries_.size() - counts_[kClean] - counts_[kAwaitingHome] - counts_[kHomeless];
+    return entry_count_ - counts_[kClean] - counts_[kAwaitingHome] - counts_[kHomeless];
   }
   [[nodiscard]] bool has_homeless_block() const { return counts_[kHomeless] > 0; }
   [[nodiscard]] size_t get_waiting_move_count() const { return counts_[kMoving]; }
@@ -121,6 +122,13 @@ class WriteBackCache {
     [[nodiscard]] bool has_write_in_flight() const { return state == kWritingBack || state == kWritingBackOldData; }
   };
 
+  using CellEntries = std::array<std::unique_ptr<Entry>, kCellBlocks>;
+
+  static Key get_cell_key(Key key) { return {key.first, key.second / kCellBlocks}; }
+  [[nodiscard]] Entry* find_entry(Key key) const;
+  // Returns the present entry, or a new one that still needs a state and data.
+  Entry& add_entry(Key key);
+  void visit_entries(ObjectId object_id, BlockRange blocks, absl::FunctionRef<void(const Entry&)> visitor) const;
   // Moves `entry` to the end of the queue of `state`.
   void set_state(Entry& entry, State state);
   // Returns nullptr if the eviction is complete.
@@ -146,8 +154,9 @@ class WriteBackCache {
   const BlockRun log_device_region_;
   std::array<IntrusiveList<Entry>, kStateCount> queues_;
   std::array<size_t, kStateCount> counts_{};
-  // Never iterated, because its order differs between runs.
-  absl::node_hash_map<Key, Entry> entries_;
+  // One lookup thus serves all blocks of a request. Never iterated, because its order differs between runs.
+  absl::flat_hash_map<Key, CellEntries> entries_by_cell_;
+  size_t entry_count_ = 0;
   absl::btree_map<BlockAddress, Entry*> entries_by_awaited_home_;
 };
 

@@ -16,6 +16,8 @@ constexpr double kAmpleFreeShare = 0.45;
 constexpr uint64_t kReservationMemoryBytes = 64;
 // When overwrites find no run for their tail, reservations yield about as many as one renewal needs.
 constexpr int kYieldedReservations = 8;
+// While cells are spare, one reservation is checked in this many commits, because a check reads the index.
+constexpr uint64_t kCommitsPerSweep = 16;
 
 }  // namespace
 
@@ -236,7 +238,8 @@ BlockAddress BlockAllocator::allocate_commit(std::span<const Segment> segments) 
   };
   const bool lacks_stray_runs =
       !inline_run && !may_strays_take_cells() && std::ranges::any_of(segments, is_stray_overwrite);
-  const int sweep_count = lacks_stray_runs || !has_spare_cell() ? kYieldedReservations : 1;
+  const int sweep_count =
+      lacks_stray_runs || !has_spare_cell() ? kYieldedReservations : int{commit_count_ % kCommitsPerSweep == 0};
   for (int count = 0; count < sweep_count; ++count) sweep_reservation(lacks_stray_runs);
   ++commit_count_;
   return tail_address;

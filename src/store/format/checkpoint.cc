@@ -68,7 +68,7 @@ bool CheckpointEncoder::encode_next_leaves() {
   return true;
 }
 
-void CheckpointEncoder::encode_leaves(const LeafDirectory::SlotList& slots) {
+void CheckpointEncoder::encode_leaves(std::span<const LeafDirectory::Slot> slots) {
   for (const auto& [begin, leaf] : slots) {
     LeafRecord record{.begin = begin, .summary = leaf->summary, .recent = leaf->recent};
     if (leaf->page) record.page = {leaf->page->get_location(), leaf->page->get_version_bound()};

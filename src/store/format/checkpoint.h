@@ -32,14 +32,14 @@ class CheckpointEncoder {
   bool encode_next_shared_block();
   bool encode_next_bitmap_chunk();
   bool encode_next_metadata();
-  void encode_leaves(const LeafDirectory::SlotList& slots);
+  void encode_leaves(std::span<const LeafDirectory::Slot> slots);
 
   const StoreState& state_;
   // What is encoded is released at once, so that freeing replaced leaves takes many short steps.
   ObjectSnapshot objects_;
   std::deque<std::shared_ptr<BlockIndex::Object>> garbage_;
-  std::vector<std::shared_ptr<const LeafDirectory::SlotList>> branches_;  // Of the current object, in reverse order.
-  UndoLog undo_log_;                                                      // Of the current object.
+  std::vector<std::shared_ptr<const LeafDirectory::BranchSlots>> branches_;  // Of the current object, in reverse order.
+  UndoLog undo_log_;                                                         // Of the current object.
   BlockReferences::SharedBlockMap shared_blocks_;
   uint64_t next_chunk_index_ = 0;
   const uint64_t chunk_count_;

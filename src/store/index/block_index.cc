@@ -65,13 +65,15 @@ const BlockIndex::Object& BlockIndex::get_object(ObjectId object_id) const {
 
 BlockIndex::Object& BlockIndex::edit_object(ObjectId object_id) {
   if (snapshot_ != nullptr) snapshot_->preserve_object(object_id);
-  std::shared_ptr<Object>& object = objects_[object_id];
-  if (object.use_count() == 1) return *object;
-  if (!object) {
+  std::shared_ptr<Object>& object = objects_by_id_[object_id];
+  if (object.use_count() == 2) return *object;  // The other reference is in objects_.
+  if (object) {
+    object = std::make_shared<Object>(*object);
+  } else {
     object = std::make_shared<Object>();
     append_leaf(object->leaves, add_leaf(object_id, 0, {}));
   }
-  return *(objects_by_id_[object_id] = &copy_if_shared(object));
+  return *(objects_[object_id] = object);
 }
 
 size_t BlockIndex::get_rank(const Leaf& leaf) {
@@ -82,6 +84,7 @@ void BlockIndex::list_candidate(const Leaf& leaf) {
   leaf.candidate.unlink();
   if (const size_t rank = get_rank(leaf); rank > 0 || is_small_flush_useful(leaf)) {
     candidates_by_rank_[rank].push_front(leaf.candidate);
+    end_rank_ = std::max(end_rank_, rank + 1);
   }
 }
 
@@ -228,7 +231,7 @@ void BlockIndex::release_versions(ObjectId object_id, Object& object, VersionRan
 }
 
 bool BlockIndex::apply_record(const ReleaseRecord& record, std::vector<BlockRun>& freed_runs) {
-  if (objects_.contains(record.object_id)) {
+  if (objects_by_id_.contains(record.object_id)) {
     release_versions(record.object_id, edit_object(record.object_id), record.versions, freed_runs);
   }
   return true;
@@ -410,7 +413,7 @@ bool BlockIndex::load_record(LeafRecord& record) {
     std::shared_ptr<Object>& object = is_garbage ? garbage_.emplace_back() : objects_[object_id];
     object = std::make_shared<Object>(Object{.watermark = watermark, .end_block = end_block});
     loading_object_ = object.get();
-    if (!is_garbage) objects_by_id_[object_id] = loading_object_;
+    if (!is_garbage) objects_by_id_[object_id] = object;
   }
   Leaf leaf{.summary = record.summary, .recent = std::move(record.recent)};
   if (record.page) {
@@ -529,8 +532,9 @@ std::optional<ObjectRange> BlockIndex::find_next_leaf(IndexCursor cursor) const 
 std::optional<ObjectRange> BlockIndex::find_flush_candidate(uint64_t min_recent_bytes,
                                                             absl::FunctionRef<bool(ObjectRange)> is_eligible) const {
   int examined_count = 0;
-  for (size_t rank = kRankCount; rank-- > min_recent_bytes / kRecentBytesPerRank;) {
+  for (size_t rank = end_rank_; rank-- > min_recent_bytes / kRecentBytesPerRank;) {
     IntrusiveList<FlushCandidate>& candidates = candidates_by_rank_[rank];
+    if (candidates.empty() && rank + 1 == end_rank_) --end_rank_;
     for (auto position = candidates.begin(); position != candidates.end();) {
       if (++examined_count > kMaxExaminedCandidates) return std::nullopt;
       FlushCandidate& candidate = *position++;

@@ -165,9 +165,10 @@ class BlockIndex {
   PageGroups page_groups_;
   // Entries of removed leaves stay until a search meets them.
   mutable std::array<IntrusiveList<FlushCandidate>, kRankCount> candidates_by_rank_;
+  mutable size_t end_rank_ = 0;  // The lists from here on are empty.
   ObjectMap objects_;
   // The same objects, for faster lookups. Like usage_by_grant_, it is never iterated: its order differs between runs.
-  absl::flat_hash_map<ObjectId, Object*> objects_by_id_;
+  absl::flat_hash_map<ObjectId, std::shared_ptr<Object>> objects_by_id_;
   std::deque<std::shared_ptr<Object>> garbage_;
   Object empty_object_;
   mutable ObjectSnapshot* snapshot_ = nullptr;

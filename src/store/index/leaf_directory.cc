@@ -8,8 +8,8 @@ namespace {
 constexpr size_t kMaxBranchLeaves = 32;
 
 // Returns the index of the last element that begins at or before `block_index`.
-template <typename Element>
-size_t find_element(const std::vector<Element>& elements, uint64_t block_index) {
+size_t find_element(const auto& container, uint64_t block_index) {
+  const std::span elements(container);
   // Unlike std::upper_bound, this compiles to code without unpredictable branches.
   size_t index = 0;
   for (size_t count = elements.size(); count > 1; count -= count / 2) {
@@ -23,7 +23,7 @@ size_t find_element(const std::vector<Element>& elements, uint64_t block_index) 
 LeafDirectory::Branch LeafDirectory::make_branch(std::span<Slot> slots) {
   Branch branch{slots.front().begin};
   for (const Slot& slot : slots) branch.summary += slot.leaf->summary;
-  branch.slots = std::make_shared<SlotList>(std::move_iterator(slots.begin()), std::move_iterator(slots.end()));
+  branch.slots = std::make_shared<BranchSlots>(std::move_iterator(slots.begin()), std::move_iterator(slots.end()));
   return branch;
 }
 
@@ -40,15 +40,15 @@ bool LeafDirectory::append_leaf(Slot slot) {
 }
 
 void LeafDirectory::remove_last_leaf() {
-  SlotList& slots = copy_if_shared(branches_.back().slots);
+  BranchSlots& slots = copy_if_shared(branches_.back().slots);
   summary_ -= slots.back().leaf->summary;
   branches_.back().summary -= slots.back().leaf->summary;
   slots.pop_back();
   if (slots.empty()) branches_.pop_back();
 }
 
-std::vector<std::shared_ptr<const LeafDirectory::SlotList>> LeafDirectory::list_branches() const {
-  std::vector<std::shared_ptr<const SlotList>> lists(branches_.size());
+std::vector<std::shared_ptr<const LeafDirectory::BranchSlots>> LeafDirectory::list_branches() const {
+  std::vector<std::shared_ptr<const BranchSlots>> lists(branches_.size());
   std::ranges::transform(branches_, lists.begin(), &Branch::slots);
   return lists;
 }
@@ -64,7 +64,7 @@ BlockRange LeafDirectory::get_branch_blocks(size_t branch_index) const {
 }
 
 LeafView LeafDirectory::get_view(Position position) const {
-  const SlotList& slots = *branches_[position.branch_index].slots;
+  const BranchSlots& slots = *branches_[position.branch_index].slots;
   const bool is_last = position.slot_index + 1 == slots.size();
   const uint64_t end = is_last ? get_branch_blocks(position.branch_index).end : slots[position.slot_index + 1].begin;
   return {{slots[position.slot_index].begin, end}, slots[position.slot_index].leaf.get()};
@@ -73,7 +73,7 @@ LeafView LeafDirectory::get_view(Position position) const {
 LeafView LeafDirectory::find_leaf(uint64_t block_index) const { return get_view(find_position(block_index)); }
 
 void LeafDirectory::prefetch_slots(uint64_t block_index, int depth) const {
-  const SlotList& slots = *branches_[find_element(branches_, block_index)].slots;
+  const BranchSlots& slots = *branches_[find_element(branches_, block_index)].slots;
   depth == 0 ? prefetch_values(std::span(&slots, 1)) : prefetch_values(std::span(slots));
 }
 
@@ -87,7 +87,7 @@ bool LeafDirectory::visit_branches(BlockRange blocks, absl::FunctionRef<bool(siz
   for (auto [branch_index, slot_index] = find_position(blocks.begin);
        branch_index < branches_.size() && branches_[branch_index].begin < blocks.end; ++branch_index, slot_index = 0) {
     if (!is_branch_needed(branch_index)) continue;
-    const SlotList& slots = *branches_[branch_index].slots;
+    const BranchSlots& slots = *branches_[branch_index].slots;
     for (; slot_index < slots.size() && slots[slot_index].begin < blocks.end; ++slot_index) {
       if (!visitor(get_view({branch_index, slot_index}))) return false;
     }
@@ -153,7 +153,7 @@ LeafDirectory::SlotList LeafDirectory::replace_leaves(BlockRange blocks, const S
   merged.insert(merged.begin() + first_slot_index, slots.begin(), slots.end());
 
   const size_t new_count = divide_rounding_up(merged.size(), kMaxBranchLeaves);
-  const auto first = branches_.begin() + first_index;
+  auto* const first = branches_.begin() + first_index;
   if (new_count > old_count) {
     branches_.insert(first, new_count - old_count, Branch{});
   } else {

@@ -15,6 +15,8 @@ class LeafDirectory {
     std::shared_ptr<Leaf> leaf;
   };
   using SlotList = std::vector<Slot>;
+  // The only branch of a small object is inline, and so are its slots: each pointer is a miss of the CPU cache.
+  using BranchSlots = absl::InlinedVector<Slot, 4>;
   using LeafVisitor = absl::FunctionRef<bool(LeafView)>;
 
   // Returns false unless slot.begin is after that of every leaf.
@@ -24,7 +26,7 @@ class LeafDirectory {
   [[nodiscard]] bool empty() const { return branches_.empty(); }
   [[nodiscard]] const ExtentSummary& get_summary() const { return summary_; }
   // Returns the leaves in groups that later changes do not affect.
-  [[nodiscard]] std::vector<std::shared_ptr<const SlotList>> list_branches() const;
+  [[nodiscard]] std::vector<std::shared_ptr<const BranchSlots>> list_branches() const;
 
   // The remaining functions require a leaf at block 0.
 
@@ -58,7 +60,7 @@ class LeafDirectory {
   struct Branch {
     uint32_t begin;
     ExtentSummary summary;
-    std::shared_ptr<SlotList> slots;  // Not empty.
+    std::shared_ptr<BranchSlots> slots;  // Not empty.
   };
 
   struct Position {
@@ -73,7 +75,7 @@ class LeafDirectory {
   // Skips the branches for which `is_branch_needed` is false.
   bool visit_branches(BlockRange blocks, absl::FunctionRef<bool(size_t)> is_branch_needed, LeafVisitor visitor) const;
 
-  std::vector<Branch> branches_;
+  absl::InlinedVector<Branch, 1> branches_;
   ExtentSummary summary_;
 };
 

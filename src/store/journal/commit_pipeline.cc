@@ -49,19 +49,13 @@ CommitPipeline::CommitPipeline(Scheduler& scheduler, Device& device, const Geome
       geometry_(geometry),
       state_(state),
       options_(std::move(options)),
+      max_small_commit_count_(std::clamp<size_t>(options_.profile.get_parallelism(), 1, kMaxSmallCommitsInFlight)),
       commit_timer_(scheduler, [this] { advance_commits(); }),
       journal_(geometry, superblock),
       allocator_(geometry, state.index, options_),
       reclaimer_(scheduler, allocator_, commit_timer_),
       loader_(scheduler, device, geometry, state.index, reclaimer_,
               std::bind_front(&CommitPipeline::handle_background_result, this)),
-      confirmation_timer_(scheduler,
-                          [this] {
-                            if (scheduler_.get_time() < confirmation_deadline_) {
-                              return confirmation_timer_.start_at(confirmation_deadline_);
-                            }
-                            deferred_changes_.empty() ? maybe_write_confirmation() : enqueue_deferred_changes();
-                          }),
       failure_timer_(scheduler,
                      [this] {
                        // The callback may destroy this object.
@@ -162,9 +156,23 @@ void CommitPipeline::advance_commits() {
   write_back_.start_write_backs();
   maintenance_.start_steps();
   checkpointer_.maybe_start_checkpoint();
-  if ((needs_confirmation() || !deferred_changes_.empty()) && !confirmation_timer_.is_pending()) {
-    confirmation_timer_.start_at(confirmation_deadline_);
+  schedule_confirmation();
+}
+
+// Restarting the timer costs less than a wake-up, but too much for every commit.
+void CommitPipeline::schedule_confirmation() {
+  if (confirmation_timer_.is_pending() ? confirmation_deadline_ > confirmation_timer_time_ + kConfirmationDelay / 2
+                                       : needs_confirmation() || !deferred_changes_.empty()) {
+    confirmation_timer_.start_at(confirmation_timer_time_ = confirmation_deadline_);
   }
+}
+
+void CommitPipeline::handle_confirmation_timer() {
+  if (scheduler_.get_time() < confirmation_deadline_) {
+    FEDPOOL_COVER("store.confirmation_postponed");
+    return confirmation_timer_.start_at(confirmation_timer_time_ = confirmation_deadline_);
+  }
+  deferred_changes_.empty() ? maybe_write_confirmation() : enqueue_deferred_changes();
 }
 
 void CommitPipeline::complete_commits() {
@@ -208,8 +216,7 @@ bool CommitPipeline::can_start_commit() const {
   // Commits beyond the parallelism of the device would queue there, whereas changes that wait here share a request.
   const bool is_large =
       !waiting_changes_.empty() && waiting_changes_.get_first().data.size() >= to_byte_count(kMaxCommitBlocks);
-  return is_large || count_commits_in_flight() <
-                         std::clamp<size_t>(options_.profile.get_parallelism(), 1, kMaxSmallCommitsInFlight);
+  return is_large || count_commits_in_flight() < max_small_commit_count_;
 }
 
 Growth CommitPipeline::sum_pending_growth() const {

@@ -95,6 +95,8 @@ class CommitPipeline {
   [[nodiscard]] bool may_omit_tail(const Commit& commit) const;
   void write_commit(Commit& commit);
   bool needs_confirmation();
+  void schedule_confirmation();
+  void handle_confirmation_timer();
   void maybe_write_confirmation();
   Task<> run_write(Commit& commit, DeviceWrite write);
   void complete_tail(const Commit& commit);
@@ -111,6 +113,7 @@ class CommitPipeline {
   const Geometry& geometry_;
   StoreState& state_;
   StoreOptions options_;
+  const size_t max_small_commit_count_;
   Timer commit_timer_;
   JournalWriter journal_;
   BlockAllocator allocator_;
@@ -125,6 +128,7 @@ class CommitPipeline {
   std::vector<ReleaseRecord> deferred_releases_;
   std::deque<Commit> commits_;
   TimePoint confirmation_deadline_;
+  TimePoint confirmation_timer_time_;  // At most the deadline.
   std::deque<AppliedChange, CacheAllocator<AppliedChange>>
       applied_changes_;                // They finish in order, unless they are of different grants.
   uint64_t awaited_number_ = 0;        // Their highest commit_number.
@@ -150,7 +154,7 @@ class CommitPipeline {
   std::vector<BlockRun> freed_runs_;
 
   Timer empty_commit_timer_{scheduler_, [this] { advance_commits(); }};
-  Timer confirmation_timer_;
+  Timer confirmation_timer_{scheduler_, [this] { handle_confirmation_timer(); }};
   Timer failure_timer_;
   Checkpointer checkpointer_;
   WriteBackController write_back_;

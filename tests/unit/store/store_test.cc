@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "base/test_hooks.h"
 #include "runtime/parallel.h"
 #include "store/format/geometry.h"
 #include "unit/store/store_harness.h"
@@ -323,6 +324,20 @@ TEST(StoreTest, SlowReadDelaysTheReuseOfItsBlocks) {
   ASSERT_OK(harness.fill_blocks(block_count, {1, 2}));
   ASSERT_OK(result);
   EXPECT_TRUE(to_text(result->data) == to_text(make_data(kObject, {0, 8}, {1, 1})));
+}
+
+TEST(StoreTest, SteadyWritesCauseNoWakeUpForAConfirmation) {
+  StoreHarness harness;
+  ASSERT_OK(harness.open());
+  uint64_t& wake_up_count = test_hooks::get_coverage_counts().at("store.confirmation_postponed") = 0;
+  for (uint64_t sequence = 1; sequence <= 100; ++sequence) {
+    ASSERT_OK(harness.write(make_write({0, 1}, {1, sequence})));
+    harness.simulation.advance_time(40ms);
+  }
+  EXPECT_EQ(wake_up_count, 0);
+  harness.device.get_counters() = {};
+  harness.simulation.advance_time(220ms);
+  EXPECT_EQ(harness.device.get_counters().write_count, 1);
 }
 
 TEST(StoreTest, FailedSyncStopsAllChanges) {

@@ -59,7 +59,7 @@ MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet memb
   for (size_t index = 0; index < member_count; ++index) {
     latency_sum += route.get_channel(index).get_expected_latency();
     // A server with a stalled disk answers pings, but sends no reply that could report its latency.
-    if (route.get_channel(index).are_writes_stalled(std::max(delay, kUnconditionalHedgeTime))) late.set(index);
+    if (route.get_channel(index).are_writes_unanswered(std::max(delay, kUnconditionalHedgeTime))) late.set(index);
   }
   for (size_t index = 0; index < member_count && latency_sum > 2 * delay; ++index) {
     const Duration latency = route.get_channel(index).get_expected_latency();

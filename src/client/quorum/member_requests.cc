@@ -58,6 +58,7 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
   const uint64_t byte_count =
       header_.type == replication::FrameType::kRead ? header_.blocks.size() * kBlockBytes : data.size();
   channel.record_sent_units(1 + byte_count / kIoUnitBytes);
+  if (is_prompt_write()) channel.record_sent_write();
   send_times_[member_index] = ownership_.get_runtime().get_time();
   send_frame(link, member_index, checksums, data);
 }
@@ -77,10 +78,7 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
   if (send_delay >= kMinUrgentSendDelay) header_.probe_flags |= replication::RequestHeader::kUrgent;
   if (is_timed_ && send_delay < kMaxTimedSendDelay && !is_deferrable()) header_.request_id |= kTimedFlag;
   if (send_delay < kStallTime && !is_deferrable()) header_.request_id |= kPromptFlag;
-  if (header_.type == replication::FrameType::kWrite && !is_deferrable()) {
-    header_.request_id |= kWriteFlag;
-    ownership_.get_route().get_channel(member_index).record_sent_write();
-  }
+  if (is_prompt_write()) header_.request_id |= kWriteFlag;
   header_.grant_id = ownership_.get_route().get_grant_id(member_index);
   header_.watermark = ownership_.get_watermark(member_index);
   header_.flags &= ~(replication::RequestHeader::kNoCopy | replication::RequestHeader::kNeedsFence);

@@ -68,8 +68,8 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     if ((request_id & ReplyReceiver::kPromptFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->record_request_latency(get_receiver_age(request_id));
     }
-    if ((request_id & ReplyReceiver::kWriteFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
-      channel->second->record_finished_write();
+    if ((request_id & ReplyReceiver::kWriteFlag) != 0) {
+      channel->second->record_write_reply(reply->header.status == replication::ReplyStatus::kOk);
     }
     if (request_id != 0) channel->second->record_queue_progress(!reply->blocks.data.empty());
     if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {

@@ -83,6 +83,18 @@ void PeerChannel::record_queue_progress(bool has_data) {
   }
 }
 
+void PeerChannel::record_sent_write() {
+  write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time());
+  if (unanswered_write_count_++ == 0) write_queue_progress_time_ = scheduler_.get_time();
+}
+
+void PeerChannel::record_write_reply(bool is_stored) {
+  unanswered_write_count_ -= unanswered_write_count_ > 0;
+  if (!is_stored) return;
+  write_wait_start_time_ = TimePoint::max();
+  write_queue_progress_time_ = scheduler_.get_time();
+}
+
 void PeerChannel::record_progress(Duration latency) {
   if (latency >= kMinBacklogLatency) progress_end_time_ = scheduler_.get_time() + kProgressTimeout;
 }
@@ -110,6 +122,7 @@ void PeerChannel::record_latency(Duration latency) {
 
 void PeerChannel::record_close() {
   ping_time_.reset();
+  unanswered_write_count_ = 0;
   link_index_.erase(link_.get());
   has_failed_ = true;
   unanswered_since_.reset();

@@ -11,9 +11,12 @@ namespace {
 // write, or sent at once after this many blocks.
 constexpr Duration kWatermarkDelay = 100ms;
 constexpr uint64_t kMinReleasedBlockCount = 256;
+// The watermark of fewer blocks is queued this much later, so that one frame serves several writes of a quiet shard.
+constexpr uint64_t kMinPromptBlockCount = 16;
+constexpr Duration kSparseWatermarkDelay = 2s;
 // The watermark of one block waits this long for another frame on its link, and that of n blocks 1/n as long. A packet
 // of its own costs a member as much as a request. See journal/sparse-traffic.md.
-constexpr Duration kMaxBlockDeferral = 10s;
+constexpr Duration kMaxBlockDeferral = 8s;
 
 uint64_t choose_epoch(const ShardRoute& route, uint64_t highest_epoch) {
   const uint64_t epoch = std::max(highest_epoch, replication::get_base_epoch(route.get_config().number()));
@@ -183,13 +186,19 @@ void Ownership::commit_write(UncommittedWrite& write) {
 }
 
 void Ownership::schedule_watermark(MemberSet members, uint64_t block_count) {
+  // A standby gets no further write that could carry the watermark.
+  const auto is_due = [this] {
+    return is_watermark_urgent_ || unreleased_block_count_ >= kMinPromptBlockCount ||
+           (unreleased_members_ & route_->get_standbys()).any();
+  };
+  const bool was_due = is_due();
   unreleased_members_ |= members;
   unreleased_block_count_ += block_count;
   is_watermark_urgent_ |= block_count == 0;
   if (unreleased_block_count_ >= kMinReleasedBlockCount && is_tail_empty()) {
     send_watermark();
-  } else if (!watermark_timer_.is_pending()) {
-    watermark_timer_.start_at(get_runtime().get_next_tick(kWatermarkDelay));
+  } else if (!watermark_timer_.is_pending() || is_due() != was_due) {
+    watermark_timer_.start_at(get_runtime().get_next_tick(kWatermarkDelay) + (is_due() ? 0s : kSparseWatermarkDelay));
   }
 }
 

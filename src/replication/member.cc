@@ -8,6 +8,7 @@
 
 #include "base/log.h"
 #include "base/test_hooks.h"
+#include "replication/config_relay.h"
 #include "replication/config_transitions.h"
 #include "replication/epoch.h"
 #include "replication/member_identity.h"
@@ -90,20 +91,28 @@ void Member::apply_config(const proto::ShardConfig& config) {
   if (get_config_start(config.number() + 1).epoch <= inherited_epoch_ || !validate_config(config).ok()) return;
   auto quorum = std::make_shared<const ShardQuorum>(config);
   if (!quorum_ && !quorum->find_member(grant_id_)) return;
+  Buffer notice;
   for (const auto& [volume_id, state] : volumes_) {
     // A gateway that has not opened an epoch under the previous config is idle.
-    if (state->owner_link && replication::get_config_number(state->epoch) == config_number_)
-      notify_owner(FrameType::kConfigNotice, volume_id, *state);
+    if (!state->owner_link || replication::get_config_number(state->epoch) != config_number_) continue;
+    if (notice.empty()) {
+      proto::ShardConfig signed_config = config;
+      sign_config(context_.endpoint, signed_config);
+      notice = Buffer::copy_from(to_bytes(signed_config.SerializeAsString()));
+    }
+    notify_owner(FrameType::kConfigNotice, volume_id, *state, notice);
   }
   install_config(std::move(quorum), State::kAdmitted);
 }
 
-void Member::notify_owner(FrameType type, VolumeId volume_id, const VolumeState& state) const {
-  send_request(*state.owner_link, {.type = type,
-                                   .volume_id = volume_id,
-                                   .grant_id = grant_id_,
-                                   .owner_id = state.owner_id,
-                                   .version = get_epoch_start(state.epoch)});
+void Member::notify_owner(FrameType type, VolumeId volume_id, const VolumeState& state, const Buffer& payload) const {
+  send_request(*state.owner_link,
+               {.type = type,
+                .volume_id = volume_id,
+                .grant_id = grant_id_,
+                .owner_id = state.owner_id,
+                .version = get_epoch_start(state.epoch)},
+               {}, payload);
 }
 
 // The tasks of the member detect a change by the address of the quorum.

@@ -106,7 +106,9 @@ class Member {
   // Ignores a config that is invalid, of another shard, or not newer than the present one.
   void apply_config(const proto::ShardConfig& config);
   // Requires state.owner_link, and is_sent_to_owner(type).
-  void notify_owner(FrameType type, VolumeId volume_id, const VolumeState& state) const;
+  // The payload of a kConfigNotice is the signed config, which saves the owner a fence. 0.5.0 neither sends nor reads
+  // it.
+  void notify_owner(FrameType type, VolumeId volume_id, const VolumeState& state, const Buffer& payload = {}) const;
   // Call before the member acts under `epoch`.
   void remember_epoch(uint64_t epoch) const {
     if (context_.fences) context_.fences->raise_epoch(grant_id_, epoch);

@@ -257,6 +257,21 @@ TEST_F(DataPath, OnlyAnActiveVolumeRenewsItsEpochBeforeItsNextRequest) {
   EXPECT_EQ(count_fences_of_next_write(1min), 1);
 }
 
+TEST_F(DataPath, NewConfigCostsTheOwnerOneCallPerMember) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  simulation.advance_time(500ms);
+  simulation::SharedLink link(1e9);
+  gateway.process.set_link(&link);
+  const uint64_t fence_count = gateway.context.fence_count;
+  commit_config(replication::renew_config(config));
+  simulation.advance_time(50ms);
+  gateway.process.set_link(nullptr);
+  EXPECT_EQ(gateway.context.fence_count, fence_count + 1);
+  EXPECT_EQ(link.outgoing.get_segment_count(), 4);
+}
+
 // A hedge may take only half of the standby's space.
 TEST_F(DataPath, StandbyUsesItsFailoverSpaceForASlowDisk) {
   declared_profile = {1000, 1e9, 1ms};

@@ -22,6 +22,10 @@ constexpr int kHandshakeRoundTripCount = 80;
 constexpr Duration kSlowHandshakeDuration = 200ms;
 constexpr Duration kMinReconnectInterval = 10ms;
 constexpr Duration kMaxReconnectInterval = 250ms;
+// A gateway's requests try a dead server until its last replica has moved, so its interval goes on to grow as this
+// fraction of the outage. The limit is below the silence after which a gateway skips the writes to a member.
+constexpr int kOutageDivisor = 8;
+constexpr Duration kMaxGatewayReconnectInterval = 750ms;
 // How long the reconnect interval of an address is remembered after its link has closed.
 constexpr Duration kDestinationLifetime = 2s;
 constexpr Duration kRefusalLogInterval = 10s;
@@ -158,7 +162,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
       const TimePoint attempt_time = std::max(now, destination.next_attempt_time);
       destination.next_attempt_time =
           attempt_time + get_round_trip().extend_delay(destination.reconnect_interval, kHedgeRoundTripCount);
-      destination.reconnect_interval = std::min(2 * destination.reconnect_interval, kMaxReconnectInterval);
+      destination.reconnect_interval = extend_reconnect_interval(destination.reconnect_interval);
       destination.expiry_timer.reset();
       destination.link = &start_outgoing_link(address, attempt_time - now);
       // The timeouts that have led to small segments may instead come from a peer that is only late.
@@ -166,6 +170,12 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
         destination.link->set_expected_delay(PeerLink::kSilenceTimeout);
     }
     return destination.link->shared_from_this();
+  }
+
+  [[nodiscard]] Duration extend_reconnect_interval(Duration interval) const {
+    if (interval < kMaxReconnectInterval || !options_.identity.is_gateway)
+      return std::min(2 * interval, kMaxReconnectInterval);
+    return std::min(interval + interval / kOutageDivisor, kMaxGatewayReconnectInterval);
   }
 
   void declare_identity(PeerLink& link) const {

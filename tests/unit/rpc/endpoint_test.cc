@@ -332,6 +332,17 @@ TEST_P(EndpointTest, LimitsTheRateOfConnectionAttempts) {
   EXPECT_OK(call_server());
 }
 
+TEST_P(EndpointTest, GatewayTriesALongDeadServerLessOften) {
+  client =
+      create_endpoint(client_process, {.secret = ClusterSecret("secret"), .identity = {.is_gateway = true}}).value();
+  stop_server();
+  const TimePoint end_time = simulation.get_time() + 20s;
+  while (simulation.get_time() < end_time) ASSERT_THAT(call_server(), has_error(StatusCode::kUnavailable, "server:1"));
+  EXPECT_LT(get_connection_count(), 40);
+  start_server("secret");
+  EXPECT_OK(call_server("text", 800ms));
+}
+
 TEST_P(EndpointTest, BoundsTheSendQueueToAPausedPeer) {
   ASSERT_OK(call_server());
   server_process.pause();

@@ -114,3 +114,40 @@ full run were not reproduced here. They are probably reactions to its delays: he
 restores the delay. We had calculated 0.4 fewer packets. It saved 0.12, or 1.5%, and doubled the ACKs that need a kernel timer. CPU time was equal: 1,017 against 1,011 µs.
 
 CPU time did not change in this round either. At 1,000 requests a second, 60% of it is in the kernel, and half of that is in wake-ups and context switches.
+
+## Fourth attempt: frames by kind
+
+Real processes on a shared machine: `thousand_servers.json` with 125 servers on four CPUs, 60% writes. Variants alternated within one fleet in slices of 2 to 4 s. Commit 8b164cce has the counters and switches.
+
+| Frames from the gateway, per request | Least | 70% utilization | No idle time | Rack dead, before the moves |
+|---|---|---|---|---|
+| Writes to replicas | 1.8 | 1.87 | 1.86 | 1.85 |
+| Reads and probes | 0.8 | 0.83 | 0.83 | 0.82 |
+| Writes to standbys | 0 | 0.005 | 0.04 | 0.11 |
+| Pings and duplicates | 0 | 0.006 | 0.10 | 0.08 |
+| Watermarks, inside other packets | 0 | 1.5, now 0.37 | 1.3 | 1.5 |
+
+The excess of 3.7% is requests that cross a stripe. Traffic reports are 0.007 calls per request, by calculation. Fences and the last writer's record occur once per epoch, not per request. The gateway made 3.70 sends, against 3.6.
+A read's probe is 15% of the messages, and cannot go: without a clock, only a majority shows that no other gateway has taken over.
+
+| Change | Gain by itself |
+|---|---|
+| The watermark of under 16 blocks waits 2 s, so the shard's next write usually carries it | 1.39 to 0.37 frames. Servers 663 to 649 µs, the gateway unchanged. With no watermarks at all: 538 to 530 µs, and 188 to 184. |
+| A config notice carries the config | Per new config and active volume, 4 calls instead of 8 (simulated) |
+| A gateway's attempts to connect to a dead server slow down from 250 to 750 ms | 38 instead of 85 attempts in 20 s (simulated). After an outage of over 5 s, the gateway notices a restart up to 0.5 s later. |
+
+**Rejected: suspend hedges while they fail** (8b164cce). Once over 5% of a pool's requests missed the target although they could be hedged, the pool sent no early pings, duplicates or hedges for 250 ms.
+We expected hedges to feed a shortage of CPU time, because a single run with a hedge delay of 250 ms had scored 0.86 instead of 0.74.
+
+| Situation | Without suspension | With it |
+|---|---|---|
+| 88% utilization, at a threshold of 2%: late requests | 1.95%; 1.92% without any hedge | 2.8%, within the noise |
+| No idle time: further frames per request; late requests | 0.14; 45% | 0.11; 46% |
+| `full_disk_repair.json` in its collapse, simulated, at 2%: segments per request; device units; missed windows | 14.8; 4.50; 112 | 10.6; 4.49; 111 |
+| Four servers that each stall 70% of the time, simulated: segments per write; late writes | 5.0; 31% | 4.0; 52% |
+
+The limit of four median round trips already keeps the further frames at 5% on saturated processors, and the check for saturated members keeps hedges off full disks. The 23% that we saw at first came
+with stalls of the shared system disk. The first second after a rack is killed or paused had 0.3% and 0% late requests, so failure detection costs no window either; the lateness starts with the moves.
+
+**What stands in the way.** The gateway takes 165 to 200 µs per request, against 101 for a program with only the messages. Its samples are 32% sends, 10% receives and 10% `epoll`, which that program has too, and 45% user code,
+in which no function has 1.5%. That is about 80 µs for code that takes under 10 µs in a dense load: the first touch of each cache line after a wake-up.

@@ -22,6 +22,9 @@ constexpr double kLastRequiredGain = 1.0 / 32;
 constexpr size_t kMaxIdleStepCount = 4;
 // Concurrent creations take some of the room, and some moves fail.
 constexpr double kSurplusFraction = 0.5;
+// A search can end in a local optimum. It starts over if it has gained at least this fraction of the missing replicas.
+constexpr double kMinRepeatedGainFraction = 0.5;
+constexpr size_t kMaxSearchCount = 4;
 
 struct Server {
   proto::Bid bid;  // After the planned moves, as is `spare`.
@@ -174,18 +177,23 @@ class RepackingSearch {
 
 Task<std::vector<Eviction>> plan_repacking(Runtime& runtime, const PlacementRequest& request, BidList bids,
                                            size_t missing_count) {
-  RepackingSearch search(request, bids, runtime.get_random());
   const double goal_count =
       static_cast<double>(missing_count) + kSurplusFraction * static_cast<double>(count_replicas(request));
-  size_t idle_step_count = 0;
-  for (double required_gain = kFirstRequiredGain;
-       required_gain >= kLastRequiredGain && search.count_gained_replicas() < goal_count;) {
-    if (!search.run_step(required_gain, goal_count) && ++idle_step_count % kMaxIdleStepCount == 0) required_gain /= 2;
-    co_await sleep_for(runtime, 0s);
+  for (size_t search_count = 0; search_count < kMaxSearchCount; ++search_count) {
+    RepackingSearch search(request, bids, runtime.get_random());
+    size_t idle_step_count = 0;
+    for (double required_gain = kFirstRequiredGain;
+         required_gain >= kLastRequiredGain && search.count_gained_replicas() < goal_count;) {
+      if (!search.run_step(required_gain, goal_count) && ++idle_step_count % kMaxIdleStepCount == 0) required_gain /= 2;
+      co_await sleep_for(runtime, 0s);
+    }
+    if (search.count_gained_replicas() >= static_cast<double>(missing_count)) {
+      FEDPOOL_COVER("market.repacking");
+      co_return std::move(search).take_moves();
+    }
+    if (search.count_gained_replicas() < kMinRepeatedGainFraction * static_cast<double>(missing_count)) break;
   }
-  if (search.count_gained_replicas() < static_cast<double>(missing_count)) co_return std::vector<Eviction>();
-  FEDPOOL_COVER("market.repacking");
-  co_return std::move(search).take_moves();
+  co_return std::vector<Eviction>();
 }
 
 }  // namespace fedpool::market

@@ -46,6 +46,11 @@ TEST_F(StrandedFleet, DryRunAndTargetThatCannotFitMoveNothing) {
   EXPECT_EQ(count_moves(), 0);
 }
 
+// A single search misses the solution once in about 20 times.
+TEST_F(StrandedFleet, EveryDryRunFindsTheMoves) {
+  for (int count = 0; count < 100; ++count) ASSERT_OK(request_pool(sparse_, /*is_dry_run=*/true)) << "count=" << count;
+}
+
 // Creates the pools in the given order on three large, slow servers and three small, fast ones.
 Status create_pools(const std::vector<PoolOptions>& pools) {
   LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 2, .configure_server = configure_server});

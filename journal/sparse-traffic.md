@@ -134,7 +134,7 @@ A read's probe is 15% of the messages, and cannot go: without a clock, only a ma
 |---|---|
 | The watermark of under 16 blocks waits 2 s, so the shard's next write usually carries it | 1.39 to 0.37 frames. Servers 663 to 649 µs, the gateway unchanged. With no watermarks at all: 538 to 530 µs, and 188 to 184. |
 | A config notice carries the config | Per new config and active volume, 4 calls instead of 8 (simulated) |
-| A gateway's attempts to connect to a dead server slow down from 250 to 750 ms | 38 instead of 85 attempts in 20 s (simulated). After an outage of over 5 s, the gateway notices a restart up to 0.5 s later. |
+| A gateway's attempts to connect to a dead server slow down from 250 to 750 ms | 37 instead of about 84 attempts in 20 s (simulated). After an outage of over 5 s, the gateway notices a restart up to 0.5 s later. |
 
 **Rejected: suspend hedges while they fail** (8b164cce). Once over 5% of a pool's requests missed the target although they could be hedged, the pool sent no early pings, duplicates or hedges for 250 ms.
 We expected hedges to feed a shortage of CPU time, because a single run with a hedge delay of 250 ms had scored 0.86 instead of 0.74.

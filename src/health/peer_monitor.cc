@@ -21,6 +21,8 @@ constexpr uint32_t kMaxMissedTickCount = 3;
 constexpr uint32_t kLongSilenceTickCount = 25;
 // Also the interval at which a peer whose heartbeats arrive is checked for reachability in the other direction.
 constexpr uint32_t kSlowHeartbeatTickCount = 8;
+// Between the heartbeats to a silent peer that refuses connections. Its next process announces itself.
+constexpr uint32_t kRefusedHeartbeatTickCount = 4;
 constexpr size_t kRoutineHeartbeatsPerTick = 8;
 constexpr uint64_t kMaxRoutineTickCount = 4;
 // The part of a silence that is blamed on an overload if most other peers are late too, or this one was. A real loss of
@@ -252,7 +254,9 @@ class HeartbeatMonitor final : public PeerMonitor {
     if (peer.is_silent && is_recent && recently_silent_ids_.size() < kMaxReportedSilenceCount) {
       recently_silent_ids_.push_back(get_server_id(peer.state.server));
     }
-    if (!peer.is_call_pending && (is_recent || tick_count_ % kSlowHeartbeatTickCount == 0)) {
+    const bool is_refused =
+        peer.is_silent && peer.state.is_refusing && tick_count_ < peer.call_tick + kRefusedHeartbeatTickCount;
+    if (!peer.is_call_pending && (is_recent ? !is_refused : tick_count_ % kSlowHeartbeatTickCount == 0)) {
       start_heartbeat(peer, peer.state.server.address());
     }
     if (is_recent && peer.missed_tick_count > 1 && runtime_.get_time() >= peer.next_datagram_time)

@@ -19,6 +19,9 @@ constexpr double kMinUrgentRate = 1 * kMiB;
 // After this time without a transfer, the rate says nothing about the links.
 constexpr Duration kIdleTime = 2s;
 constexpr Duration kMinProbeInterval = 10ms;
+// A probe costs as much as a small transfer, so at a low rate there is one per this many bytes.
+constexpr double kBytesPerProbe = 128 * kKiB;
+constexpr Duration kMaxProbeInterval = 100ms;
 constexpr Duration kMaxMeasuredDelay = 100ms;
 // A ping waits for a processor at both ends, each time for up to about twice this server's mean wait.
 constexpr int kSchedulingDelayCount = 4;
@@ -46,9 +49,11 @@ Task<> TransferPacer::wait_for_turn(Transfer transfer) {
   (transfer.is_urgent ? urgent_transfers_ : other_transfers_).push_back(waiting);
   timer_.post();
   co_await waiting.started.wait_until(transfer.deadline);
+  const Duration interval =
+      std::clamp(from_seconds(kBytesPerProbe / bytes_per_second_), kMinProbeInterval, kMaxProbeInterval);
   // A late probe is repeated at once, to tell a queue from jitter.
   if (probe_.is_empty() &&
-      (scheduler_.get_time() >= probe_time_ + kMinProbeInterval || recent_delays_.front() > get_target_delay())) {
+      (scheduler_.get_time() >= probe_time_ + interval || recent_delays_.front() > get_target_delay())) {
     probe_.spawn(probe_link(std::move(transfer.link)));
   }
 }

@@ -21,6 +21,7 @@ struct Bottleneck final : rpc::Link {
   [[nodiscard]] const rpc::PeerIdentity& get_peer_identity() const override { return identity; }
   [[nodiscard]] const rpc::LinkVersion& get_version() const override { return version; }
   Task<Duration> measure_queueing_delay(Duration limit) override {
+    ++probe_count;
     const Duration jitter = random.draw_bool(jitter_probability) ? from_seconds(0.02 * random.draw_fraction()) : 0s;
     const TimePoint start_time = scheduler.get_time();
     // On a busy host, the ping waits for a processor once at each end.
@@ -40,6 +41,7 @@ struct Bottleneck final : rpc::Link {
   simulation::LinkQueue queue{kLinkRate};
   Duration extra_delay{};
   double jitter_probability = 0;
+  size_t probe_count = 0;
   Random random{1};
 };
 
@@ -65,6 +67,12 @@ struct TransferPacerTest : testing::Test {
   std::vector<Duration> delays;
   TaskScope tasks;
 };
+
+TEST_F(TransferPacerTest, SmallCopyHasFewerProbesThanTransfers) {
+  tasks.spawn(run_transfers(pacers.emplace_back(simulation)));
+  ASSERT_TRUE(simulation.wait_until([&] { return delays.size() >= 12; }, 1s));
+  EXPECT_LE(3 * link->probe_count, delays.size());
+}
 
 TEST_F(TransferPacerTest, UsesMostOfASharedLinkWithAShortQueue) {
   for (const size_t pacer_count : {1, 6, 20}) {

@@ -15,6 +15,10 @@ constexpr Duration kMaxHoldTime = 5min;
 // The last write to an idle shard stays above the watermark. So an attempt that leaves writes behind is repeated only
 // after a delay that doubles, or once the standby holds this much.
 constexpr uint64_t kMinPromptHandOffBytes = 128 * kKiB;
+// The first attempt for a few small writes waits, because it often costs a handshake with each replica. In a repair,
+// the convergence usually frees them sooner.
+constexpr Duration kFirstAttemptDelay = 8s;
+constexpr uint64_t kMaxDelayedBytes = 32 * kKiB;
 constexpr Duration kMaxRetryDelay = 1min;
 
 // Returns whether every replica stores `extents`. Also fetches their watermarks, which an idle standby gets from no
@@ -71,10 +75,14 @@ void StandbyHandOff::check_standby(Member& member) {
   if (!member.is_standby() || is_sync_pending(member.get_config()) || !has_writes(member) ||
       do_replicas_share_rack(*member.get_quorum())) {
     holding_since_ = TimePoint::max();
+    retry_time_ = TimePoint::min();
   } else if (member.get_skipped_number() >= member.get_config().converged_number()) {
     member.request_sync();
-  } else if (task_.is_empty() && is_attempt_due(member)) {
-    task_.spawn(hand_off_writes(member));
+  } else if (task_.is_empty()) {
+    const MemberContext& context = member.get_context();
+    if (retry_time_ == TimePoint::min() && context.store.get_used_bytes(member.get_grant_id()) <= kMaxDelayedBytes)
+      retry_time_ = context.runtime.get_time() + kFirstAttemptDelay;
+    if (is_attempt_due(member)) task_.spawn(hand_off_writes(member));
   }
 }
 
@@ -99,7 +107,7 @@ Task<> StandbyHandOff::hand_off_writes(Member& member) {
   if (member.get_quorum() != quorum) co_return;
   const TimePoint now = context.runtime.get_time();
   holding_since_ = has_writes(member) ? std::min(holding_since_, now) : TimePoint::max();
-  retry_time_ = now + std::min(now - std::min(holding_since_, now), kMaxRetryDelay);
+  retry_time_ = has_writes(member) ? now + std::min(now - holding_since_, kMaxRetryDelay) : TimePoint::min();
   if (holding_since_ <= now - kMaxHoldTime || (!is_replicated && needs_hand_off(member))) {
     holding_since_ = TimePoint::max();
     member.request_sync();

@@ -74,8 +74,21 @@ TEST_F(Sync, StandbyKeepsAHedgeThatAReplicaLacks) {
   cut_links(gateway, {2});
   ASSERT_OK(write_blocks(gateway, 0, 2));
   ASSERT_OK(write_blocks(gateway, 1, 3));
-  simulation.advance_time(10s);
+  simulation.advance_time(18s);
   EXPECT_EQ(servers[3].get_status().used_bytes, 2 * kBlockBytes);
+}
+
+TEST_F(Sync, StandbyDelaysTheHandOffOfASmallHedge) {
+  create_shard(3, 1);
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  servers[2].process.pause();
+  ASSERT_OK(write_blocks(gateway, 0, 2));
+  servers[2].process.resume();
+  simulation.advance_time(7s);
+  EXPECT_EQ(servers[3].get_status().used_bytes, kBlockBytes);
+  simulation.advance_time(7s);
+  EXPECT_EQ(servers[3].get_status().used_bytes, 0);
 }
 
 TEST_F(Sync, WritesBesideASilentReplicaMayUseMoreStandbySpaceThanHedges) {
@@ -116,7 +129,7 @@ TEST_F(Sync, StandbyThatMissedAFenceKeepsTheLateHedgeOfTheDeposedGateway) {
   servers[2].process.pause();
   ASSERT_OK(write_blocks(deposed, 0, 2));
   servers[2].process.resume();
-  simulation.advance_time(1s);
+  simulation.advance_time(9s);  // Includes the delay of the first hand-off.
 
   cut_links(deposed, {2});
   start_write(deposed, 1, 3);

@@ -65,7 +65,9 @@ proto::PoolSnapshot PoolVoter::parse_snapshot(std::string_view snapshot) const {
 }
 
 std::string PoolVoter::save_minimal_snapshot() const {
-  proto::PoolSnapshot snapshot = state_.get_snapshot();
+  google::protobuf::Arena arena;  // The copy has dozens of messages per shard.
+  proto::PoolSnapshot& snapshot = *google::protobuf::Arena::CreateMessage<proto::PoolSnapshot>(&arena);
+  snapshot = state_.get_snapshot();
   snapshot.mutable_events()->DeleteSubrange(0, std::max(0, snapshot.events_size() - kMinEventCount));
   if (snapshot.has_slo()) trim_late_sources(*snapshot.mutable_slo(), 0);
   return snapshot.SerializeAsString();

@@ -64,7 +64,7 @@ else()
     acknowledge_on_majority overwrite_by_failed_write backfill_from_one consensus.skip_recovery
     consensus.skip_search count_leaving_replica discard_unconfirmed_hedges pool.ignore_digests forget_former_member
     market.award_skips_admission no_restamp_on_read no_restart_merge no_seal pool.complete_before_sync
-    restamp_after_fence restart_merge_from_one
+    no_seal_after_other_owner restamp_after_fence restart_merge_from_one
     single_reply_read unconditional_renewal unowned_read pool.trust_every_restart server.witness_ignores_position
     resume_without_fence)
   add_planted_bug_test(contention "" read_uncommitted_write)

@@ -87,9 +87,12 @@ void SimulatedCluster::retire_server(SimulatedServer& server) {
 
 void SimulatedCluster::refresh_join_addresses() {
   join_addresses_.clear();
+  bool has_serving_address = false;
   for (SimulatedServer& server : servers_) {
-    if (join_addresses_.size() < kMaxJoinAddresses && !retired_servers_.contains(&server))
-      join_addresses_.push_back(server.get_options().listen_address);
+    const bool is_needed = join_addresses_.size() < kMaxJoinAddresses || (!has_serving_address && server.is_serving());
+    if (!is_needed || retired_servers_.contains(&server)) continue;
+    join_addresses_.push_back(server.get_options().listen_address);
+    has_serving_address |= server.is_serving();
   }
   admin_.emplace(admin_process_, *admin_endpoint_, join_addresses_);
 }

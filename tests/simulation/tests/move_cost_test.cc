@@ -30,6 +30,12 @@ class MoveCost : public testing::Test {
   Counts get_counts() {
     Counts counts(test_hooks::get_coverage_counts().begin(), test_hooks::get_coverage_counts().end());
     counts["moves"] = static_cast<double>(cluster_.get_counters(pool_id_).completed_move_count());
+    for (const SimulatedServer& server : cluster_.get_servers()) {
+      counts["connections"] +=
+          static_cast<double>(cluster_.get_network().get_sent_traffic(server.get_process()).connection_count);
+      counts["segments"] +=
+          static_cast<double>(cluster_.get_network().get_sent_traffic(server.get_process()).segment_count);
+    }
     return counts;
   }
 
@@ -61,7 +67,9 @@ TEST_F(MoveCost, IsBoundedAfterARackFailure) {
   EXPECT_LT(counts.at("replication.sync_pass"), 1.5);
   EXPECT_EQ(counts.at("client.seal_added"), 0);
   EXPECT_LT(counts.at("consensus.message_call"), 20);
-  EXPECT_LT(counts.at("rpc.call"), 100);
+  EXPECT_LT(counts.at("rpc.call"), 72);
+  EXPECT_LT(counts.at("connections"), 9.5);
+  EXPECT_LT(counts.at("segments"), 138);
 }
 
 }  // namespace

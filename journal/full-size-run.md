@@ -150,6 +150,13 @@ stagger of each pool's shards, and 1.5 s is too short for 20,000 moves. Both now
 Their attainment was 0.82 and 0.85. That spread also delayed the repair of a single server beyond the 15 s (killed) and 30 s (silent) that `LargeFleet.RepairsAKilledServerSoonerThanASilentOne`
 requires, because a pool cannot tell one failure from a rack's. **The release uses 7.5 s, which has not run on a fleet.**
 
+## The fourth full run
+
+Questions that one host cannot answer, because its processors and not the product limit it from 1,000 servers on:
+
+1. Rehearsal, 1,800 servers on 45 machines: do the cheaper and paced moves leave the window of the repair as good as the others, and does the harness work with churn?
+2. Full size: with 20,000 moves, is every window within 1.5 times the lateness before the failure, are untouched pools left alone, and does a cold start end within 60 s? Where does the system break now?
+
 ## What stands in the way
 
 1. **These machines cannot show the target.** The bare echo's p99 was 30 to 85 ms, and the pools' targets are 50 and 100 ms. A typical write is within 1.4 ms of the echo and the disk. Our p99 is

@@ -131,6 +131,7 @@ void Manager::grant_config_turns() {
                          compute_contention(context_.server.runtime.get_scheduling_delay(),
                                             context_.server.endpoint.get_round_trip().get_median()));
   observations.config_pacing = config_pacer_.get_pacing();
+  observations.auction_delay = config_pacer_.get_auction_delay();
   for (const uint32_t shard_index : config_pacer_.take_turns(observations.now)) {
     observations.shards[shard_index].has_config_turn = true;
     context_.notify_shard_change(shard_index);

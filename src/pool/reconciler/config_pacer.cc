@@ -16,6 +16,8 @@ constexpr Duration kContendedRoundTrip = 1500us;
 constexpr double kMinContention = 0.5;
 constexpr double kMaxContention = 2.5;
 constexpr Duration kSpreadPerContention = 1500ms;
+constexpr Duration kAuctionSpreadPerServer = 50ms;
+constexpr Duration kMaxAuctionSpread = 20s;
 // The turns within this time share their commits and their calls to the members.
 constexpr Duration kMinBatchInterval = 100ms;
 constexpr uint64_t kPhaseCount = 1021;
@@ -69,6 +71,8 @@ ConfigPacer::ConfigPacer(PoolId pool_id)
 
 void ConfigPacer::set_load(const Disruption& disruption, double contention) {
   is_contended_ = contention >= 1;
+  auction_delay_ =
+      from_seconds(phase_ * to_seconds(std::min(kMaxAuctionSpread, kAuctionSpreadPerServer * disruption.server_count)));
   interval_ = compute_config_spread(disruption.server_count, contention) /
               static_cast<int64_t>(std::max<size_t>(1, disruption.shard_count));
 }

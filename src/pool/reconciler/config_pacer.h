@@ -36,6 +36,9 @@ class ConfigPacer {
 
   void set_load(const Disruption& disruption, double contention);
   [[nodiscard]] ConfigPacing get_pacing() const;
+  // Returns how long after the grace period the pool holds its auctions under ConfigPacing::kAll. Most bids need a new
+  // connection, so the auctions open more of them than the moves.
+  [[nodiscard]] Duration get_auction_delay() const { return auction_delay_; }
 
   // Does nothing if the shard is already waiting.
   void request_turn(uint32_t shard_index, TimePoint now);
@@ -49,6 +52,7 @@ class ConfigPacer {
  private:
   double phase_;
   bool is_contended_ = false;
+  Duration auction_delay_{};
   Duration interval_{};
   Duration charged_interval_{};
   TimePoint next_turn_time_;

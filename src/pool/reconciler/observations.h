@@ -121,6 +121,7 @@ struct Observations {
   uint64_t used_bytes = 0;  // The sum over `shards`.
   size_t demand_count = 0;  // The shards that are in an auction or wait for one.
   ConfigPacing config_pacing = ConfigPacing::kNone;
+  Duration auction_delay{};  // See ConfigPacer::get_auction_delay().
   std::map<GrantId, MoveRequest> move_requests;
   // Until when a member's request counts that the replica should give a share of its reads to another.
   std::map<GrantId, TimePoint> read_shift_requests;

@@ -323,15 +323,21 @@ bool is_auction_due(const ShardEditor& editor) {
 bool defer_replacement(ShardEditor& editor) {
   const proto::ShardRecord& shard = editor.get_shard();
   const Observations& observations = editor.get_observations();
-  if (observations.config_pacing == ConfigPacing::kNone || is_moving(shard)) return false;
-  const RecordList replica_intents = list_replica_intents(shard);
-  const RecordList standby_intents = list_standby_intents(shard);
-  if (replica_intents.empty() && standby_intents.empty()) return false;
-  if (!observations.are_usable(replica_intents) || !observations.are_usable(standby_intents)) return false;
-  const bool is_for_silence = std::ranges::any_of(shard.grants(), [&](const proto::GrantRecord& record) {
-    return record.state() == proto::GrantRecord::ACTIVE && editor.find_failure(record) == proto::MOVE_CAUSE_SILENT;
-  });
-  if (!is_for_silence || !editor.defer_config(ConfigPacing::kAll, /*max_absent_count=*/1)) return false;
+  if (is_moving(shard) || !editor.can_defer_config(ConfigPacing::kAll, /*max_absent_count=*/1)) return false;
+  RecordList members = list_replicas(shard);
+  std::ranges::copy(list_standbys(shard), std::back_inserter(members));
+  const auto failed = std::ranges::find(members, proto::MOVE_CAUSE_SILENT,
+                                        [&](const proto::GrantRecord* member) { return editor.find_failure(*member); });
+  if (failed == members.end()) return false;
+  RecordList intents = list_replica_intents(shard);
+  std::ranges::copy(list_standby_intents(shard), std::back_inserter(intents));
+  if (intents.empty()) {
+    const TimePoint auction_time = editor.get_repair_deadline(**failed) + observations.auction_delay;
+    editor.schedule_check(auction_time);
+    return observations.now < auction_time;
+  }
+  if (!observations.are_usable(intents) || !editor.defer_config(ConfigPacing::kAll, /*max_absent_count=*/1))
+    return false;
   record_repair_grant_time(editor);
   editor.get_visit().is_satisfied = true;
   return true;

@@ -85,18 +85,21 @@ proto::MoveCause ShardEditor::find_failure(const proto::GrantRecord& record) con
         rejection != nullptr && !member.grants.contains(grant_id) && rejection->failure_count >= kRejectionsUntilLost;
     return is_lost ? proto::MOVE_CAUSE_LOST : proto::MOVE_CAUSE_NONE;
   }
-  const bool is_standby = record.grant().is_standby();
-  const TimePoint deadline =
-      compute_repair_deadline(context_.silent_servers.at(get_server_id(record.server())),
-                              {.is_standby = is_standby,
-                               .is_deciding_voter = is_standby && get_config().replicas_size() == 2,
-                               .blocks_writes = !has_write_quorum(),
-                               .is_reported = observations.blocking_grants.contains(grant_id),
-                               .blocks_repair = is_repair(get_shard().move_cause()),
-                               .shard_index = get_index()});
+  const TimePoint deadline = get_repair_deadline(record);
   if (observations.now >= deadline) return proto::MOVE_CAUSE_SILENT;
   schedule_check(deadline);
   return proto::MOVE_CAUSE_NONE;
+}
+
+TimePoint ShardEditor::get_repair_deadline(const proto::GrantRecord& record) const {
+  const bool is_standby = record.grant().is_standby();
+  return compute_repair_deadline(context_.silent_servers.at(get_server_id(record.server())),
+                                 {.is_standby = is_standby,
+                                  .is_deciding_voter = is_standby && get_config().replicas_size() == 2,
+                                  .blocks_writes = !has_write_quorum(),
+                                  .is_reported = get_observations().blocking_grants.contains(get_grant_id(record)),
+                                  .blocks_repair = is_repair(get_shard().move_cause()),
+                                  .shard_index = get_index()});
 }
 
 bool ShardEditor::is_retained(const proto::GrantRecord& record) const {
@@ -118,20 +121,25 @@ bool ShardEditor::has_write_quorum() const {
       [&](const auto& member) { return !context_.silent_servers.contains(get_server_id(member.server())); }));
 }
 
-bool ShardEditor::defer_config(ConfigPacing pacing, size_t max_absent_count) const {
+bool ShardEditor::can_defer_config(ConfigPacing pacing, size_t max_absent_count) const {
   const Observations& observations = context_.observations;
-  if (get_progress().has_config_turn || get_config().number() != committed_.config().number()) return false;
-  if (observations.config_pacing < pacing || get_config().replicas_size() < 3) return false;
+  if (observations.config_pacing < pacing || get_config().number() != committed_.config().number() ||
+      get_config().replicas_size() < 3)
+    return false;
   const replication::ShardQuorum quorum(get_config());
   const replication::MemberSet present =
       observations.select_usable(quorum) & (observations.select_current(quorum) | ~quorum.get_replicas());
   const bool is_reported = std::ranges::any_of(quorum.get_members(), [&](const proto::ShardMember* member) {
     return observations.blocking_grants.contains(GrantId{member->grant_id()});
   });
-  if (is_reported || (quorum.get_all() & ~present).count() > max_absent_count || !quorum.is_write_quorum(present))
-    return false;
+  return !is_reported && (quorum.get_all() & ~present).count() <= max_absent_count && quorum.is_write_quorum(present);
+}
+
+bool ShardEditor::defer_config(ConfigPacing pacing, size_t max_absent_count) const {
+  if (get_progress().has_config_turn || !can_defer_config(pacing, max_absent_count)) return false;
   FEDPOOL_COVER("pool.defer_config");
-  return visit_.needs_config_turn = true;
+  visit_.needs_config_turn = true;
+  return true;
 }
 
 proto::MoveCause ShardEditor::find_evacuation(const proto::GrantRecord& record) const {

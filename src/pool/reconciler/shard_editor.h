@@ -56,6 +56,8 @@ class ShardEditor {
   [[nodiscard]] bool has_failed(const proto::GrantRecord& record) const {
     return find_failure(record) != proto::MOVE_CAUSE_NONE;
   }
+  // Requires a silent member.
+  [[nodiscard]] TimePoint get_repair_deadline(const proto::GrantRecord& record) const;
   // Returns why a member that has not failed must leave its server, or MOVE_CAUSE_NONE.
   [[nodiscard]] proto::MoveCause find_evacuation(const proto::GrantRecord& record) const;
   // Whether the grant has left the config, but an acknowledged write may still count on it.
@@ -93,9 +95,10 @@ class ShardEditor {
     if (time > context_.observations.now) visit_.check_time = std::min(visit_.check_time, time);
   }
 
-  // Returns whether a new config must wait for a turn of the ConfigPacer, and then requests one. `pacing` is the lowest
-  // that covers this kind of config. A shard does not wait if more than `max_absent_count` members are absent or
-  // behind, or if its writes or its last copy depend on the config.
+  // Whether a new config of the kind that `pacing` adds may wait. It may not if more than `max_absent_count` members
+  // are absent or behind, or if the shard's writes or its last copy depend on it.
+  [[nodiscard]] bool can_defer_config(ConfigPacing pacing, size_t max_absent_count) const;
+  // Returns whether it must wait for a turn of the ConfigPacer, and then requests one.
   [[nodiscard]] bool defer_config(ConfigPacing pacing, size_t max_absent_count) const;
 
   // Whether an auction for this shard is neither running nor requested.

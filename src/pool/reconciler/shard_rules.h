@@ -21,7 +21,7 @@ void record_disk_states(ShardEditor& editor);
 void handle_losses(ShardEditor& editor);
 // Completes the pending sync or move, or cancels a move that cannot complete or is no longer needed.
 void finish_move(ShardEditor& editor);
-// Returns whether the shard holds the grants that replace a silent member, and waits for its turn to use them.
+// Returns whether the replacement of a silent member waits on contended hosts: for its auction, or for its config.
 bool defer_replacement(ShardEditor& editor);
 // Starts a move with the held intents, and demands replicas for those that are missing or must leave.
 void update_replicas(ShardEditor& editor);

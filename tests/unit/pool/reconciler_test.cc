@@ -243,6 +243,22 @@ TEST_F(Reconciler, GatewayReportSkipsTheGracePeriodOnlyForASilentServer) {
   EXPECT_THAT(run_pass().demands, SizeIs(1));
 }
 
+TEST_F(Reconciler, AuctionIsDelayedOnlyOnContendedHostsAndWhileWritesContinue) {
+  observations_.auction_delay = 10s;
+  observations_.config_pacing = ConfigPacing::kSynchronizations;
+  set_silent(1, 10s);
+  EXPECT_THAT(run_pass().demands, SizeIs(1));
+  observations_.config_pacing = ConfigPacing::kAll;
+  const Steps steps = run_pass();
+  EXPECT_THAT(steps.demands, IsEmpty());
+  EXPECT_LE(steps.visits.at(0).check_time, observations_.now + 7s);
+  set_silent(1, 17s);
+  EXPECT_THAT(run_pass().demands, SizeIs(1));
+  set_silent(1, 10s);
+  observations_.blocking_grants[GrantId{1}] = TimePoint::max();
+  EXPECT_THAT(run_pass().demands, SizeIs(1));
+}
+
 // Server 5 holds the grant that replaces the silent server 1.
 struct PacedReconciler : Reconciler {
   void SetUp() override {

@@ -127,9 +127,9 @@ void Manager::refresh_observations() {
 
 void Manager::grant_config_turns() {
   Observations& observations = context_.observations;
-  config_pacer_.set_load(estimate_disruption(observations, racks_),
-                         compute_contention(context_.server.runtime.get_scheduling_delay(),
-                                            context_.server.endpoint.get_round_trip().get_median()));
+  config_pacer_.record_load(observations.now, estimate_disruption(observations, racks_),
+                            compute_contention(context_.server.runtime.get_scheduling_delay(),
+                                               context_.server.endpoint.get_round_trip().get_median()));
   observations.config_pacing = config_pacer_.get_pacing();
   observations.auction_delay = config_pacer_.get_auction_delay();
   for (const uint32_t shard_index : config_pacer_.take_turns(observations.now)) {

@@ -15,6 +15,11 @@ constexpr Duration kContendedRoundTrip = 1500us;
 // A burst of configs has ended before it shows in the contention, so idle hosts get a spread too.
 constexpr double kMinContention = 0.5;
 constexpr double kMaxContention = 2.5;
+// One low sample must not release a pool's repairs, and the manager's own burst on an idle host must not delay them.
+constexpr Duration kContentionRiseTime = 500ms;
+constexpr Duration kContentionDecayTime = 4s;
+constexpr double kMaxSampleWeight = 0.5;
+constexpr double kMaxContentionSample = 2 * kMaxContention;
 constexpr Duration kSpreadPerContention = 1500ms;
 constexpr Duration kAuctionSpreadPerServer = 50ms;
 constexpr Duration kMaxAuctionSpread = 20s;
@@ -69,17 +74,22 @@ Duration compute_config_spread(uint32_t disrupted_server_count, double contentio
 ConfigPacer::ConfigPacer(PoolId pool_id)
     : phase_(static_cast<double>(to_number(pool_id) % kPhaseCount) / kPhaseCount) {}
 
-void ConfigPacer::set_load(const Disruption& disruption, double contention) {
-  is_contended_ = contention >= 1;
+void ConfigPacer::record_load(TimePoint now, const Disruption& disruption, double contention) {
+  const double sample = std::min(contention, kMaxContentionSample);
+  const Duration averaging_time = sample > contention_ ? kContentionRiseTime : kContentionDecayTime;
+  const double weight =
+      sample_time_ ? std::min(kMaxSampleWeight, to_seconds(now - *sample_time_) / to_seconds(averaging_time)) : 1;
+  contention_ += weight * (sample - contention_);
+  sample_time_ = now;
   auction_delay_ =
       from_seconds(phase_ * to_seconds(std::min(kMaxAuctionSpread, kAuctionSpreadPerServer * disruption.server_count)));
-  interval_ = compute_config_spread(disruption.server_count, contention) /
+  interval_ = compute_config_spread(disruption.server_count, contention_) /
               static_cast<int64_t>(std::max<size_t>(1, disruption.shard_count));
 }
 
 ConfigPacing ConfigPacer::get_pacing() const {
   if (interval_ == 0s) return ConfigPacing::kNone;
-  return is_contended_ ? ConfigPacing::kAll : ConfigPacing::kSynchronizations;
+  return contention_ >= 1 ? ConfigPacing::kAll : ConfigPacing::kSynchronizations;
 }
 
 void ConfigPacer::request_turn(uint32_t shard_index, TimePoint now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -34,7 +35,8 @@ class ConfigPacer {
   // `pool_id` sets the phase of the turns, so that the pools that one failure affects do not take them together.
   explicit ConfigPacer(PoolId pool_id);
 
-  void set_load(const Disruption& disruption, double contention);
+  // `contention` is one sample of a moving average.
+  void record_load(TimePoint now, const Disruption& disruption, double contention);
   [[nodiscard]] ConfigPacing get_pacing() const;
   // Returns how long after the grace period the pool holds its auctions under ConfigPacing::kAll. Most bids need a new
   // connection, so the auctions open more of them than the moves.
@@ -51,7 +53,8 @@ class ConfigPacer {
 
  private:
   double phase_;
-  bool is_contended_ = false;
+  double contention_ = 0;
+  std::optional<TimePoint> sample_time_;
   Duration auction_delay_{};
   Duration interval_{};
   Duration charged_interval_{};

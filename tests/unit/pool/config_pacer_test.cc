@@ -44,20 +44,35 @@ TEST(ConfigSpread, GrowsWithTheFailureAndTheContentionUpToABound) {
 }
 
 TEST(ConfigPacer, RepairsWaitOnlyOnContendedHostsAfterTheFailureOfSeveralServers) {
+  const auto get_pacing = [](uint32_t server_count, double contention) {
+    ConfigPacer pacer(PoolId{1});
+    pacer.record_load(TimePoint(), {.server_count = server_count, .shard_count = 10}, contention);
+    return pacer.get_pacing();
+  };
+  EXPECT_EQ(get_pacing(1, kExtremeContention), ConfigPacing::kNone);
+  EXPECT_EQ(get_pacing(400, kIdleContention), ConfigPacing::kSynchronizations);
+  EXPECT_EQ(get_pacing(400, compute_contention(1ms, 0s)), ConfigPacing::kAll);
+  EXPECT_EQ(get_pacing(400, compute_contention(0s, 5ms)), ConfigPacing::kAll);
+}
+
+TEST(ConfigPacer, OnlyALastingChangeOfTheContentionChangesThePacing) {
   ConfigPacer pacer(PoolId{1});
-  pacer.set_load({.server_count = 1, .shard_count = 10}, kExtremeContention);
-  EXPECT_EQ(pacer.get_pacing(), ConfigPacing::kNone);
-  pacer.set_load({.server_count = 400, .shard_count = 10}, kIdleContention);
-  EXPECT_EQ(pacer.get_pacing(), ConfigPacing::kSynchronizations);
-  pacer.set_load({.server_count = 400, .shard_count = 10}, compute_contention(1ms, 0s));
-  EXPECT_EQ(pacer.get_pacing(), ConfigPacing::kAll);
-  pacer.set_load({.server_count = 400, .shard_count = 10}, compute_contention(0s, 5ms));
-  EXPECT_EQ(pacer.get_pacing(), ConfigPacing::kAll);
+  TimePoint now;
+  const auto record_contention = [&](double contention, Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 10ms)
+      pacer.record_load(now, {.server_count = 40, .shard_count = 10}, contention);
+    return pacer.get_pacing();
+  };
+  EXPECT_EQ(record_contention(kIdleContention, 1s), ConfigPacing::kSynchronizations);
+  EXPECT_EQ(record_contention(2, 100ms), ConfigPacing::kSynchronizations);
+  EXPECT_EQ(record_contention(2, 2s), ConfigPacing::kAll);
+  EXPECT_EQ(record_contention(kIdleContention, 1s), ConfigPacing::kAll);
+  EXPECT_EQ(record_contention(kIdleContention, 5s), ConfigPacing::kSynchronizations);
 }
 
 TEST(ConfigPacer, TurnsFollowTheOrderOfTheRequestsAndEndWithinTheSpread) {
   ConfigPacer pacer(PoolId{500});
-  pacer.set_load({.server_count = 40, .shard_count = 3}, kExtremeContention);
+  pacer.record_load(TimePoint(), {.server_count = 40, .shard_count = 3}, kExtremeContention);
   for (const uint32_t shard_index : {7, 2, 7, 5}) pacer.request_turn(shard_index, TimePoint());
   EXPECT_THAT(pacer.take_turns(TimePoint()), IsEmpty());
   for (const uint32_t shard_index : {7, 2, 5}) {
@@ -69,7 +84,7 @@ TEST(ConfigPacer, TurnsFollowTheOrderOfTheRequestsAndEndWithinTheSpread) {
 
 TEST(ConfigPacer, UnusedTurnDelaysNoOtherShard) {
   ConfigPacer pacer(PoolId{500});
-  pacer.set_load({.server_count = 40, .shard_count = 2}, kExtremeContention);
+  pacer.record_load(TimePoint(), {.server_count = 40, .shard_count = 2}, kExtremeContention);
   for (const uint32_t shard_index : {0, 1}) pacer.request_turn(shard_index, TimePoint());
   const TimePoint now = pacer.get_next_turn_time();
   EXPECT_THAT(pacer.take_turns(now), ElementsAre(0));
@@ -79,7 +94,7 @@ TEST(ConfigPacer, UnusedTurnDelaysNoOtherShard) {
 
 TEST(ConfigPacer, WidePoolTakesItsTurnsInBatches) {
   ConfigPacer pacer(PoolId{500});
-  pacer.set_load({.server_count = 4, .shard_count = 300}, 1);
+  pacer.record_load(TimePoint(), {.server_count = 4, .shard_count = 300}, 1);
   for (uint32_t shard_index = 0; shard_index < 300; ++shard_index) pacer.request_turn(shard_index, TimePoint());
   EXPECT_THAT(pacer.take_turns(pacer.get_next_turn_time()), SizeIs(10));
 }

@@ -2,7 +2,9 @@
 
 #include "base/checksum.h"
 #include "base/log.h"
+#include "base/server_ref.h"
 #include "base/test_hooks.h"
+#include "membership/membership.h"
 
 namespace fedpool::membership {
 namespace {
@@ -20,6 +22,17 @@ constexpr uint64_t kRecentHeartbeatMs = 3000;
 constexpr Duration kCloneTimeout = 40s;
 constexpr uint64_t kRemovedRecordLifetimeMs = 60'000;
 constexpr size_t kSavedSampleSize = 256;  // Over all other racks.
+
+// Whether a server that has only `previous` still finds the directory, and has missed no recovery or upgrade.
+bool is_record_usable(const proto::ClusterRecord& previous, const proto::ClusterRecord& current) {
+  const auto is_retained = [&](const proto::ServerRef& voter) {
+    return std::ranges::any_of(current.directory_voters(),
+                               [&](const auto& other) { return is_same_ref(voter, other); });
+  };
+  return previous.cluster_id() == current.cluster_id() && previous.protocol_version() == current.protocol_version() &&
+         current.version() < previous.version() + kMinRecoveryVersionGap &&
+         2 * std::ranges::count_if(previous.directory_voters(), is_retained) > current.directory_voters_size();
+}
 
 }  // namespace
 
@@ -317,7 +330,12 @@ std::vector<const Rack*> FleetView::take_racks_to_resample(size_t limit) {
 }
 
 void FleetView::merge_cluster_record(const proto::ClusterRecord& record) {
-  if (cluster_.merge_record(record)) observer_.handle_cluster_change();
+  if (record.cluster_id() == 0) return;
+  const proto::ClusterRecord previous = cluster_.get_record();
+  if (!cluster_.merge_record(record)) return;
+  // Every server fetches a new record, and a failed rack often has a voter. A burst would add to that failure's load.
+  const bool is_large_fleet = get_fleet_size().scale_period(1s) > 1s;
+  observer_.handle_cluster_change(!is_large_fleet || !is_record_usable(previous, cluster_.get_record()));
 }
 
 size_t FleetView::get_saved_sample_limit() const {
@@ -335,15 +353,15 @@ void FleetView::remove_server(ServerId server_id, RemovalState state) {
   } else if (const ServerRecord* record = find_record(server_id); record != nullptr && !is_listable(*record)) {
     erase_record(server_id);
   }
-  observer_.handle_cluster_change();
+  observer_.handle_cluster_change(true);
 }
 
 void FleetView::raise_gateway_generation(const std::string& name, uint32_t generation) {
-  if (cluster_.raise_gateway_generation(name, generation)) observer_.handle_cluster_change();
+  if (cluster_.raise_gateway_generation(name, generation)) observer_.handle_cluster_change(true);
 }
 
 void FleetView::merge_maintenance(const proto::MaintenanceWindow& window) {
-  if (cluster_.merge_maintenance(window)) observer_.handle_cluster_change();
+  if (cluster_.merge_maintenance(window)) observer_.handle_cluster_change(true);
 }
 
 Address FleetView::get_clone_address() const {

@@ -49,7 +49,8 @@ class FleetView {
     virtual void handle_suspicion(const proto::ServerRecord& record, bool is_confirmed) = 0;
     // A server was added or has a new address.
     virtual void handle_topology_change(bool is_known_server) = 0;
-    virtual void handle_cluster_change() = 0;
+    // `is_urgent` is false if only a minority of the directory's voters has changed, in a large fleet.
+    virtual void handle_cluster_change(bool is_urgent) = 0;
   };
 
   // Whether records from the sender's rack may displace others from a full sample.

@@ -159,10 +159,10 @@ class GossipMembership final : public Membership, private FleetView::Observer {
     }
   }
 
-  void handle_cluster_change() override {
+  void handle_cluster_change(bool is_urgent) override {
     endpoint_.raise_cluster_protocol_version(get_cluster_record().protocol_version());
     storage_.schedule_cluster_save();
-    sender_.spread_header();
+    if (is_urgent) sender_.spread_header();
     cluster_changed_.notify_all();
   }
 

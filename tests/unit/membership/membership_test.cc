@@ -297,6 +297,54 @@ TEST_P(MembershipTest, IdleFleetOpensNoConnectionAndWritesNothing) {
   EXPECT_EQ(count_operations(), expected_count);
 }
 
+// Publishes the directory's voters in a fleet of 250 servers.
+struct VoterChangeTest : testing::Test, GossipFleet {
+  void SetUp() override {
+    start_servers(250, 10);
+    ASSERT_TRUE(wait_for_server_count(250));
+    simulation.advance_time(30s);
+    publish_voters({0, 1, 2, 3, 4, 5});
+    simulation.advance_time(10s);
+  }
+
+  void publish_voters(const std::vector<size_t>& indices) {
+    proto::ClusterRecord record;
+    record.set_cluster_id(1);
+    record.set_version(++version);
+    for (const size_t index : indices) *record.add_directory_voters() = servers[index].options.server;
+    ASSERT_OK(servers[0].membership->publish_cluster_record(record));
+  }
+
+  bool wait_for_record(Duration timeout) {
+    return wait_for_all(
+        [&](const auto& server) { return server.membership->get_cluster_record().version() == version; }, timeout);
+  }
+
+  int64_t count_datagrams(Duration duration) {
+    int64_t datagram_count = 0;
+    for (const int sign : {-1, 1}) {
+      if (sign > 0) simulation.advance_time(duration);
+      for (GossipServer& server : servers)
+        datagram_count += sign * simulation.get_network().get_sent_traffic(server.process).datagram_count;
+    }
+    return datagram_count;
+  }
+
+  uint64_t version = 0;
+};
+
+TEST_F(VoterChangeTest, ReplacementOfOneVoterCausesNoBurstInALargeFleet) {
+  const int64_t idle_count = count_datagrams(4s);
+  publish_voters({0, 1, 2, 3, 4, 6});
+  EXPECT_LT(count_datagrams(4s), idle_count * 11 / 10);
+  EXPECT_TRUE(wait_for_record(10s));
+}
+
+TEST_F(VoterChangeTest, ReplacementOfHalfOfTheVotersSpreadsAtOnce) {
+  publish_voters({0, 1, 2, 6, 7, 8});
+  EXPECT_TRUE(wait_for_record(1500ms));
+}
+
 TEST(RackSamplingTest, FetchesMoreCandidatesThanTheViewHolds) {
   GossipFleet fleet;
   fleet.start_servers(30, 30);

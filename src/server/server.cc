@@ -23,6 +23,7 @@
 namespace fedpool::server {
 namespace {
 
+constexpr double kMinPredictedSoldFraction = 0.5;
 constexpr Duration kOfferInterval = 1s;
 // A rebooted server recovers from its peers for this long before it trusts its host record, which limits the damage
 // of a restore that the operator has wrongly excluded.
@@ -80,15 +81,14 @@ class StorageServer final : public Server {
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.name));
     FEDPOOL_CO_RETURN_IF_ERROR(validate_name(options_.rack));
     shaper_ = shaper::make_shaper(runtime_, device, options_.profile, options_.log_device);
-    auto store = co_await options_.factories.open_store(
-        runtime_, shaper_->get_metered_device(),
-        {.handle_fatal_error = options_.handle_fatal_error,
-         .log_device = shaper_->get_metered_log_device(),
-         .pacing = shaper::make_store_pacing(*shaper_),
-         .is_oversold = [this] { return is_oversold_; },
-         .get_backfill_bytes = [this] { return agent_ ? ledger_->get_bid().backfill_bytes() : 0; },
-         .profile = options_.profile,
-         .memory_limit_bytes = options_.memory_limit_bytes});
+    auto store = co_await options_.factories.open_store(runtime_, shaper_->get_metered_device(),
+                                                        {.handle_fatal_error = options_.handle_fatal_error,
+                                                         .log_device = shaper_->get_metered_log_device(),
+                                                         .pacing = shaper::make_store_pacing(*shaper_),
+                                                         .is_oversold = [this] { return is_oversold_; },
+                                                         .predict_used_bytes = [this] { return predict_used_bytes(); },
+                                                         .profile = options_.profile,
+                                                         .memory_limit_bytes = options_.memory_limit_bytes});
     FEDPOOL_CO_RETURN_IF_ERROR(store.status());
     store_ = *std::move(store);
     // The measurement of a device formats it before the first start.
@@ -375,6 +375,16 @@ class StorageServer final : public Server {
   }
 
   // Nothing else starts review_timer_, so no event can postpone a revocation.
+  // Assumes that further replicas, up to the sale of all capacity or IOPS, are as full as the present ones.
+  [[nodiscard]] uint64_t predict_used_bytes() const {
+    if (!agent_) return 0;
+    proto::Bid bid = ledger_->get_bid();
+    bid.clear_overhead_iops();  // Repairs ignore it.
+    const double sold_fraction = std::clamp(market::get_utilization(bid), kMinPredictedSoldFraction, 1.0);
+    const uint64_t replica_bytes = std::max(store_->get_used_bytes(), bid.standby_bytes()) - bid.standby_bytes();
+    return std::llround(static_cast<double>(replica_bytes + bid.backfill_bytes()) / sold_fraction);
+  }
+
   void review_periodically() {
     review_timer_.start_at(runtime_.get_next_tick(kOfferInterval));
     reviewed_keys_ = options_.secret.get_keys();

@@ -48,12 +48,17 @@ constexpr double kGrantBurstSeconds = 0.02;
 constexpr double kMaxBorrowingQueueFraction = 0.25;
 // The fraction of device time that each lower tier gets even if higher tiers could use all of it.
 constexpr double kBackgroundFloor = 0.02;
+// An oversold device that has had no time for background work for this long misses its targets in any case. Each
+// unfinished move adds writes and keeps standbys full, so repair then gets a higher floor.
+constexpr Duration kOverloadTime = 5s;
+constexpr double kOverloadedRepairFloor = 0.1;
 // A tenant request that has waited this long in a lower tier may use its pool's grant.
 constexpr Duration kOverdueTime = 1s;
 // By how many requests a light volume may advance in the fair queue.
 constexpr size_t kMaxVolumeScanCount = 64;
 constexpr int kUrgentRepairWeight = 8;
-// While both wait on an oversold device, maintenance gets this multiple of the device time of repair.
+// While both wait on an oversold device, maintenance gets this multiple of the device time of repair if it is urgent,
+// and this fraction otherwise.
 constexpr int kMaintenanceWeight = 3;
 constexpr uint64_t kMaxUnitsPerRelievingRepair = 4;
 // The servers of one host share its processors. Above this scheduling delay, repair gets a fraction of the device time.
@@ -135,6 +140,7 @@ class DeadlineShaper final : public Shaper {
     const double units = count_io_units(request.byte_count);
     const uint64_t write_bytes = request.is_write ? std::max(request.byte_count, kBlockBytes) : 0;
     const Tier tier = classify_request(*pool, request, units * get_unit_cost(*pool, write_bytes), now);
+    if (tier == kMaintenance) is_maintenance_urgent_ = request.is_urgent;
     const auto count_delivery = [&] {
       pool->counters.delivered_units[static_cast<size_t>(request.io_class)] += units;
       delivered_units_[static_cast<size_t>(request.io_class)] += units;
@@ -147,6 +153,7 @@ class DeadlineShaper final : public Shaper {
     if (const Duration delay = get_batch_delay(*pool, tier, write_bytes, request.is_urgent); delay > 0s) {
       co_await join_write_batch(now + delay);
     } else if (find_first_tier() > tier && has_window_capacity(tier) && get_paced_time(tier, now) <= now) {
+      if (tier >= kMaintenance) background_turn_time_ = now;
       count_delivery();
       co_return issue_permit(service_time);
     }
@@ -345,6 +352,11 @@ class DeadlineShaper final : public Shaper {
     return now < probe_end_time_ && meter_.get_recent_slowdown() < kMaxProbeSlowdown ? now : idle_time;
   }
 
+  [[nodiscard]] double get_floor(Tier tier, TimePoint now) const {
+    const bool is_overloaded = is_oversold_ && now > background_turn_time_ + kOverloadTime;
+    return tier == kRepair && is_overloaded ? kOverloadedRepairFloor : kBackgroundFloor;
+  }
+
   [[nodiscard]] bool is_starved(Tier tier, TimePoint now) const {
     const TierQueue& queue = tiers_[tier];
     return !queue.requests.empty() && now >= queue.next_floor_time &&
@@ -411,6 +423,7 @@ class DeadlineShaper final : public Shaper {
         dispatch_timer_.start_at(paced_time);
         return;
       }
+      if (tier >= kMaintenance) background_turn_time_ = now;
       if (tier >= kRepair) last_idle_dispatch_time_ = now;
       if (tier <= kAboveGrant) maybe_advance_light_volume(*tiers_[tier].requests.begin());
       dispatch_first_request(select_tier(tier, now), now);
@@ -423,7 +436,9 @@ class DeadlineShaper final : public Shaper {
   [[nodiscard]] Duration compute_maintenance_credit(Duration repair_time) const {
     // Delayed write-backs may delay the tenants, but a full standby stops writes.
     const Duration max_credit = profile_.get_service_time(kMaxUnitsPerRelievingRepair * kIoUnitBytes);
-    return std::min(kMaintenanceWeight * repair_time, relieving_repair_count_ > 0 ? max_credit : Duration::max());
+    const Duration credit =
+        is_maintenance_urgent_ ? repair_time * kMaintenanceWeight : repair_time / kMaintenanceWeight;
+    return relieving_repair_count_ > 0 ? std::min(credit, max_credit) : credit;
   }
 
   void dispatch_first_request(Tier tier, TimePoint now) {
@@ -431,7 +446,7 @@ class DeadlineShaper final : public Shaper {
     QueuedRequest& request = *queue.requests.begin();
     queue.virtual_time = request.tag;
 
-    queue.next_floor_time = now + from_seconds(to_seconds(request.service_time) / kBackgroundFloor);
+    queue.next_floor_time = now + from_seconds(to_seconds(request.service_time) / get_floor(tier, now));
     if (tier == kRepair && scheduler_.get_scheduling_delay() > kContendedDelay) {
       next_repair_time_ = now + kContendedSlowdown * request.service_time;
     }
@@ -486,6 +501,7 @@ class DeadlineShaper final : public Shaper {
   TransferPacer receive_pacer_{scheduler_};
   TimePoint next_repair_time_ = TimePoint::min();
   size_t relieving_repair_count_ = 0;  // Queued requests with IoRequest::relieves_standby.
+  bool is_maintenance_urgent_ = true;  // Of its latest request.
   Duration maintenance_credit_{};      // The service time that maintenance may take before the next repair request.
   // Queued requests share ownership, because a share may be removed while they wait.
   absl::flat_hash_map<PoolId, std::shared_ptr<Pool>> pools_;
@@ -499,6 +515,7 @@ class DeadlineShaper final : public Shaper {
   std::array<TierQueue, kTierCount> tiers_;
   Duration permitted_time_{};
   TimePoint last_idle_dispatch_time_ = TimePoint::min();
+  TimePoint background_turn_time_ = scheduler_.get_time();  // When the tenants last left device time.
   TimePoint probe_end_time_ = TimePoint::min();
   Condition write_batch_;
   size_t batch_write_count_ = 0;

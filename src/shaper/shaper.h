@@ -27,7 +27,7 @@ struct IoRequest {
   IoClass io_class = IoClass::kWithinBudget;
   uint64_t byte_count = 0;
   bool is_write = false;
-  // Gives a repair a larger share than other repairs, and may spare a tenant's write the wait for a batch.
+  // Gives a repair or maintenance a larger share against repairs, and may spare a tenant's write the wait for a batch.
   bool is_urgent = false;
   VolumeId volume_id{};  // Of a tenant request. The volumes of a pool share what it gets.
   // An urgent repair of a shard whose writes all need a standby, which fills up meanwhile. It may delay maintenance.

@@ -9,10 +9,13 @@ namespace fedpool::shaper {
 inline store::BackgroundPacing make_store_pacing(Shaper& shaper) {
   static constexpr auto kAcquirePermit = [](Shaper& shaper, uint64_t byte_count,
                                             store::BackgroundPriority priority) -> Task<store::BackgroundPermit> {
-    const IoClass io_class = priority == store::BackgroundPriority::kRequired ? IoClass::kMaintenance : IoClass::kScrub;
+    const IoClass io_class = priority == store::BackgroundPriority::kOptional ? IoClass::kScrub : IoClass::kMaintenance;
     // The store has a few waiting requests at most, so their queue is never full. They share no commit, so the shaper
     // need not batch them as writes.
-    Result<Permit> permit = co_await shaper.acquire_permit({.io_class = io_class, .byte_count = byte_count});
+    Result<Permit> permit =
+        co_await shaper.acquire_permit({.io_class = io_class,
+                                        .byte_count = byte_count,
+                                        .is_urgent = priority == store::BackgroundPriority::kRequired});
     co_return std::make_shared<Result<Permit>>(std::move(permit));
   };
   return {.acquire_permit = std::bind_front(kAcquirePermit, std::ref(shaper)),

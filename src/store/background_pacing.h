@@ -12,7 +12,8 @@ namespace fedpool::store {
 using BackgroundPermit = std::shared_ptr<void>;
 
 enum class BackgroundPriority {
-  kRequired,  // Later writes depend on the request.
+  kRequired,    // Later writes depend on the request.
+  kDeferrable,  // A write-back whose delay makes strays, and delays no commit.
   kOptional,
 };
 

@@ -31,8 +31,8 @@ struct StoreOptions {
   // Whether the server sells writes below their cost. A saturated device then makes strays up to a higher fill, instead
   // of delaying commits until the log has space.
   std::function<bool()> is_oversold = [] { return false; };
-  // Returns how much data the server's new replicas have yet to copy. Not called per request.
-  std::function<uint64_t()> get_backfill_bytes = [] { return 0; };
+  // Returns how much data the store will hold once the server is sold out, or 0. Not called per request.
+  std::function<uint64_t()> predict_used_bytes = [] { return 0; };
   // The declared performance of the device. The default is that of an NVMe drive.
   DeviceProfile profile{.iops = 100'000, .bandwidth_bytes_per_second = 2e9, .latency = 100us};
   // Limits the memory for the index, the free space and the caches. 0 means 1/256 of the device and at least 1 GiB,

@@ -9,8 +9,6 @@ namespace {
 constexpr double kMinFillFraction = 0.55;
 // Below this, strays cost a write less than the log does, so a saturated device makes them.
 constexpr double kMinUrgentFillFraction = 0.7;
-// The same for an oversold device, which may never have the time for all write-backs.
-constexpr double kMinOversoldUrgentFillFraction = 0.85;
 // So few strays are cheap to gather later.
 constexpr double kMinPlacedFillFraction = 0.004;
 // Small strays are cached while this share of them has several blocks, because reading them needs a request for each.
@@ -48,13 +46,16 @@ WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, c
                    compute_memory_budget(geometry, options.memory_limit_bytes).write_back_bytes / kBlockBytes)),
       handle_result_(std::move(handle_result)),
       cache_(index, geometry.log),
-      suspension_(scheduler, options.profile, [this] { return compute_fill_fraction(options_.get_backfill_bytes()); }),
+      suspension_(scheduler, options.profile,
+                  [this] {
+                    return static_cast<double>(options_.predict_used_bytes()) /
+                           to_byte_count(geometry_.capacity_blocks);
+                  }),
       idle_timer_(scheduler, [this] { check_idleness(); }) {}
 
-double WriteBackController::compute_fill_fraction(uint64_t added_bytes) const {
-  const uint64_t block_count =
-      index_.get_data_block_count() + index_.get_retained_block_count() + added_bytes / kBlockBytes;
-  return static_cast<double>(block_count) / geometry_.capacity_blocks;
+double WriteBackController::compute_fill_fraction() const {
+  return static_cast<double>(index_.get_data_block_count() + index_.get_retained_block_count()) /
+         geometry_.capacity_blocks;
 }
 
 bool WriteBackController::is_half_empty() const {
@@ -66,6 +67,11 @@ bool WriteBackController::does_log_overwrites() const {
   return options_.uses_write_back && (geometry_.has_log_device() || (!is_half_empty() && !suspension_.is_active()));
 }
 
+// A single block costs no less as a stray, and would divide a run.
+bool WriteBackController::does_log_overwrite(uint64_t block_count) const {
+  return does_log_overwrites() || (suspension_.is_active() && block_count == 1);
+}
+
 bool WriteBackController::does_place_new_data() const {
   return options_.uses_write_back && (geometry_.has_log_device() || compute_fill_fraction() >= kMinPlacedFillFraction);
 }
@@ -75,9 +81,8 @@ bool WriteBackController::is_log_full() const {
 }
 
 bool WriteBackController::may_log() const {
-  if (geometry_.has_log_device()) return true;
-  const double min_fill_fraction = options_.is_oversold() ? kMinOversoldUrgentFillFraction : kMinUrgentFillFraction;
-  return !suspension_.is_active() && (!is_log_full() || compute_fill_fraction() >= min_fill_fraction);
+  return geometry_.has_log_device() || !is_log_full() ||
+         (compute_fill_fraction() >= kMinUrgentFillFraction && !suspension_.is_allowed());
 }
 
 // The log thus takes at most about two thirds of the cells that it could have.
@@ -117,9 +122,8 @@ void WriteBackController::handle_write(const Change& change, std::vector<BlockRu
   const bool caches_all =
       is_small && multi_block_share_ >= kMinMultiBlockShare && !std::get<WriteRecord>(change.record).previous.empty();
   cache_.add_write(change, caches_all, freed_runs);
-  suspension_.record_write(change.data.size());
-  if (options_.is_oversold() && !geometry_.has_log_device() && does_log_overwrites() && is_log_full()) {
-    suspension_.handle_overflow();
+  if (options_.is_oversold() && !geometry_.has_log_device()) {
+    suspension_.record_write(change.data.size(), compute_fill_fraction(), is_log_full() && !is_half_empty());
   }
   if (change.logged_blocks.empty() && !caches_all) return;
   has_recent_write_ = true;
@@ -136,8 +140,7 @@ WriteBackCache::Eviction WriteBackController::get_paced_eviction() const {
   const size_t max_blocks =
       std::min(memory_blocks_ - memory_blocks_ / kHeadroomDivisor, allocator_.count_log_blocks() / 2) +
       paced_count_ * kExcessBlocksPerWriteBack;
-  return {.max_blocks = (is_draining_ && paced_count_ == 0) || suspension_.is_active() ? 0 : max_blocks,
-          .includes_moves = true};
+  return {.max_blocks = is_draining_ && paced_count_ == 0 ? 0 : max_blocks, .includes_moves = true};
 }
 
 WriteBackCache::Eviction WriteBackController::get_urgent_eviction() const {
@@ -174,7 +177,8 @@ void WriteBackController::start_write_backs() {
 Task<> WriteBackController::run_paced_write_backs() {
   is_awaiting_permit_ = true;
   while (prepare_write_back(get_paced_eviction())) {
-    BackgroundPermit permit = co_await options_.pacing.acquire_permit(kIoUnitBytes, BackgroundPriority::kRequired);
+    const auto priority = suspension_.is_allowed() ? BackgroundPriority::kDeferrable : BackgroundPriority::kRequired;
+    BackgroundPermit permit = co_await options_.pacing.acquire_permit(kIoUnitBytes, priority);
     if (const auto eviction = get_paced_eviction(); prepare_write_back(eviction)) {
       tasks_.spawn(run_write_back(eviction, paced_count_, std::move(permit)));
     }

@@ -24,6 +24,8 @@ class WriteBackController {
   [[nodiscard]] bool is_half_empty() const;
   // Whether overwrites, and whether first writes, keep their cells contiguous.
   [[nodiscard]] bool does_log_overwrites() const;
+  // Includes the single blocks that a suspended log takes.
+  [[nodiscard]] bool does_log_overwrite(uint64_t block_count) const;
   [[nodiscard]] bool does_place_new_data() const;
   // Commits wait for a full log only on a nearly full device.
   [[nodiscard]] bool may_log() const;
@@ -47,7 +49,7 @@ class WriteBackController {
   [[nodiscard]] bool is_backlogged() const;
 
  private:
-  [[nodiscard]] double compute_fill_fraction(uint64_t added_bytes = 0) const;
+  [[nodiscard]] double compute_fill_fraction() const;
   [[nodiscard]] bool is_log_full() const;
   // Returns the number of homes above which write-backs start without a permit.
   [[nodiscard]] size_t get_limit_blocks() const;

@@ -77,7 +77,8 @@ std::optional<Segment> WritePlanner::plan_segment(Change& change, BlockRange blo
     return Segment{&write, blocks.size(), BlockUse::kCell};
   }
   const bool is_overwrite = has_previous_data(write, blocks);
-  const bool keeps_cell = is_overwrite ? write_back_.does_log_overwrites() : write_back_.does_place_new_data();
+  const bool keeps_cell =
+      is_overwrite ? write_back_.does_log_overwrite(write.blocks.size()) : write_back_.does_place_new_data();
   if (!keeps_cell || !index_.is_loaded({write.object_id, blocks})) return std::nullopt;
 
   const bool is_long = to_byte_count(adjacent_blocks.size()) >= kIoUnitBytes;

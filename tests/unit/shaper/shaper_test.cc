@@ -65,14 +65,14 @@ struct ShapedDevice {
   }
 
   // Awaits one permit at a time, as the store does.
-  Task<> run_maintenance() {
+  Task<> run_maintenance(bool is_urgent = true) {
     const auto run_operation = [this](Permit /*permit*/) -> Task<> {
       EXPECT_OK(co_await shaper->get_metered_device().read(0, kBlockBytes));
       ++maintenance_count;
     };
     while (true) {
-      Result<Permit> permit =
-          co_await shaper->acquire_permit({.io_class = IoClass::kMaintenance, .byte_count = kBlockBytes});
+      Result<Permit> permit = co_await shaper->acquire_permit(
+          {.io_class = IoClass::kMaintenance, .byte_count = kBlockBytes, .is_urgent = is_urgent});
       tasks.spawn(run_operation(*std::move(permit)));
     }
   }
@@ -149,6 +149,17 @@ TEST(Shaper, RepairGetsAQuarterOfTheTimeOfSaturatingMaintenanceOnAnOversoldDevic
   }
 }
 
+TEST(Shaper, RepairGetsThreeQuartersOfTheTimeOfDeferrableMaintenance) {
+  ShapedDevice device;
+  device.repair_request_bytes = 3 * kIoUnitBytes;
+  device.tasks.spawn(device.run_maintenance(/*is_urgent=*/false));
+  device.start_open_loop(kOtherPool, 400);
+  const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_NEAR(get_iops(repair), 150, 10);
+  EXPECT_NEAR(static_cast<double>(device.maintenance_count) / to_seconds(kRunTime), 150, 15);
+}
+
 TEST(Shaper, MaintenanceSaturatesTheDeviceButRepairDoesNot) {
   ShapedDevice device;
   device.start_closed_loop(kOtherPool, IoClass::kRepair, 8);
@@ -183,8 +194,18 @@ TEST(Shaper, WritesTakeTheirCostFromTheGrant) {
   EXPECT_NEAR(get_iops(writer), 400 / get_write_cost(1, kBlockBytes), 30);
 }
 
+TEST(Shaper, RepairGetsATenthOfAnOversoldDeviceInALastingOverload) {
+  ShapedDevice device;
+  device.start_closed_loop(kOtherPool, IoClass::kWithinBudget, 100);
+  device.simulation.advance_time(5s);
+  const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 32);
+  device.simulation.advance_time(kRunTime);
+  EXPECT_NEAR(get_iops(repair), 100, 10);
+}
+
 TEST(Shaper, RepairKeepsItsFloorUnderTenantOverload) {
   ShapedDevice device;
+  device.shaper->set_share(kStrictPool, {400, 10ms, kStoreWriteSurcharge});
   device.start_closed_loop(kOtherPool, IoClass::kWithinBudget, 100);
   const Latencies& repair = device.start_closed_loop(kStrictPool, IoClass::kRepair, 8);
   device.simulation.advance_time(kRunTime);

@@ -194,7 +194,7 @@ INSTANTIATE_TEST_SUITE_P(FillsAndAges, LogDeviceCostTest,
                                           testing::Values(History::kFresh, History::kAged)));
 
 TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
-  const auto measure_saturated_writes = [](uint64_t fill_percent, bool is_oversold, uint64_t backfill_bytes = 0) {
+  const auto measure_saturated_writes = [](uint64_t fill_percent, bool is_oversold, uint64_t predicted_bytes = 0) {
     Scheduler* scheduler = nullptr;
     const auto delay_permit = [&](uint64_t, BackgroundPriority) -> Task<BackgroundPermit> {
       co_await sleep_for(*scheduler, 1h);
@@ -203,8 +203,9 @@ TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
     CostHarness harness(fill_percent, History::kFresh,
                         {.pacing = {.acquire_permit = delay_permit},
                          .is_oversold = [=] { return is_oversold; },
-                         .get_backfill_bytes = [=] { return backfill_bytes; }});
+                         .predict_used_bytes = [=] { return predicted_bytes; }});
     scheduler = &harness.process;
+    harness.simulation.advance_time(1s);
     const double write_units = harness.measure_writes(4, 1500, kBatchWrites, /*alignment=*/4);
     EXPECT_OK(harness.restart());
     EXPECT_EQ(harness.verify_blocks(UINT64_MAX), 0);
@@ -216,11 +217,11 @@ TEST(StoreCostTest, SaturatedOversoldDeviceSkipsWriteBacksUnlessNearlyFull) {
   EXPECT_EQ(measure_saturated_writes(90, /*is_oversold=*/true), measure_saturated_writes(90, false));
 }
 
-TEST(StoreCostTest, OversoldDeviceSuspendsItsLogFromAnOverflowUntilTheWritesSubside) {
+TEST(StoreCostTest, OversoldDeviceLogsOnlySingleBlocksForSecondsAfterAnOverflowUnderHeavyWrites) {
   Scheduler* scheduler = nullptr;
   Duration permit_delay = 0s;
-  const auto delay_permit = [&](uint64_t, BackgroundPriority) -> Task<BackgroundPermit> {
-    if (permit_delay > 0s) co_await sleep_for(*scheduler, permit_delay);
+  const auto delay_permit = [&](uint64_t, BackgroundPriority priority) -> Task<BackgroundPermit> {
+    if (priority == BackgroundPriority::kDeferrable && permit_delay > 0s) co_await sleep_for(*scheduler, permit_delay);
     co_return nullptr;
   };
   CostHarness harness(80, History::kFresh,
@@ -228,23 +229,29 @@ TEST(StoreCostTest, OversoldDeviceSuspendsItsLogFromAnOverflowUntilTheWritesSubs
                        .is_oversold = [] { return true; },
                        .profile = {1000, 100 * kMiB, 100us}});
   scheduler = &harness.process;
-  // Each second has writes of 1,500 units at the cost of the log.
-  const auto count_write_backs = [&](int duration_s) {
-    uint64_t& write_back_count = test_hooks::get_coverage_counts()["store.write_back"] = 0;
-    for (int step_index = 0; step_index < 10 * duration_s; ++step_index) {
-      harness.measure_writes(1, 100, kBatchWrites);
-      harness.simulation.advance_time(100ms);
-    }
+  // Returns the write-backs of 300 writes, after which the log is empty again.
+  const auto count_write_backs = [&](uint64_t block_count) {
+    uint64_t& write_back_count = test_hooks::get_coverage_counts().at("store.write_back") = 0;
+    harness.measure_writes(block_count, 300, kBatchWrites, /*alignment=*/block_count);
+    harness.simulation.advance_time(2100ms);
     return write_back_count;
   };
-  EXPECT_GT(count_write_backs(3), 1000);
-  permit_delay = 1s;
-  count_write_backs(3);
-  permit_delay = 0s;
-  count_write_backs(3);
-  EXPECT_EQ(count_write_backs(20), 0);
-  harness.simulation.advance_time(10s);
-  EXPECT_GT(count_write_backs(3), 1000);
+  const auto overflow_log = [&](uint64_t writes_per_second) {
+    permit_delay = 100ms;
+    for (uint64_t write_count = 0; write_count < 3000; write_count += writes_per_second / 10) {
+      harness.measure_writes(2, writes_per_second / 10, kBatchWrites, /*alignment=*/2);
+      harness.simulation.advance_time(100ms);
+    }
+    permit_delay = 0s;
+    harness.simulation.advance_time(2200ms);
+  };
+  EXPECT_GT(count_write_backs(2), 250);
+  overflow_log(300);
+  EXPECT_GT(count_write_backs(2), 250);
+  overflow_log(900);
+  EXPECT_EQ(count_write_backs(2), 0);
+  EXPECT_GT(count_write_backs(1), 250);
+  EXPECT_GT(count_write_backs(2), 250);
   EXPECT_OK(harness.restart());
   EXPECT_EQ(harness.verify_blocks(UINT64_MAX), 0);
 }

@@ -41,6 +41,15 @@ void compute_digests(Member& member, ReplicaStatus& status) {
   }
 }
 
+// A member that has served since its start may know seals and writers that only a synchronization would store.
+bool has_stored_commit_states(Member& member) {
+  return std::ranges::all_of(member.list_stored_volumes(), [&](VolumeId volume_id) {
+    return member.is_deleted(volume_id) ||
+           member.get_seal_space().load_record(volume_id) ==
+               member.make_seal_record(member.get_volume_state(volume_id)->commit_state);
+  });
+}
+
 // Whether a synchronization with sources that have the member's digests, and also satisfy this, would do nothing: it
 // would repeat no pass, store no commit state, and look below no write.
 bool is_comparable(Member& member) {
@@ -49,8 +58,7 @@ bool is_comparable(Member& member) {
   return std::ranges::all_of(member.list_stored_volumes(), [&](VolumeId volume_id) {
     if (member.is_deleted(volume_id)) return true;
     const CommitState& commit_state = member.get_volume_state(volume_id)->commit_state;
-    return !member.needs_seal_record(commit_state) && member.get_view(volume_id).list_uncommitted_writes().empty() &&
-           member.get_seal_space().load_record(volume_id) == member.make_seal_record(commit_state);
+    return !member.needs_seal_record(commit_state) && member.get_view(volume_id).list_uncommitted_writes().empty();
   });
 }
 
@@ -180,7 +188,8 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, State sta
   status_.hidden_range.reset();
   if (!is_active()) unreadable_range_.reset();
   status_.block_digest = status_.seal_digest = 0;
-  const bool can_compare = is_active() && running_writes_.empty();
+  const bool can_compare = is_active() && (is_comparing(config) || is_comparing_replicas(config)) &&
+                           running_writes_.empty() && has_stored_commit_states(*this);
   awaits_comparison_ = can_compare && is_comparing_replicas(config) && !is_standby() && is_comparable(*this);
   if (awaits_comparison_ || (can_compare && is_comparing(config))) compute_digests(*this, status_);
   released_.notify_all();

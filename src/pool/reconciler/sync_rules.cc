@@ -139,11 +139,15 @@ void complete_sync(ShardEditor& editor) {
   editor.set_config(replication::complete_sync(editor.get_config()));
 }
 
-// Whether all replicas have rejoined since `committed_number`, and every member can report its digests.
-bool should_compare_members(const ShardEditor& editor, uint64_t committed_number) {
+// Whether all replicas have restarted since the committed config, and every member can report its digests.
+bool should_compare_members(const ShardEditor& editor) {
   const proto::ShardConfig& config = editor.get_config();
-  const auto has_rejoined = [&](const auto& replica) { return replica.joined_number() > committed_number; };
-  if (!std::ranges::all_of(config.replicas(), has_rejoined)) return false;
+  const proto::ShardConfig& committed = editor.get_state().get_shards()[editor.get_index()].config();
+  // A restart with evidence of the disk keeps joined_number.
+  const auto has_restarted = [&](const proto::ShardMember& replica, const proto::ShardMember& previous) {
+    return replica.joined_number() > committed.number() || replica.incarnation() != previous.incarnation();
+  };
+  if (!std::ranges::equal(config.replicas(), committed.replicas(), has_restarted)) return false;
   if (config.replicas_size() == 1 || is_moving(editor.get_shard())) return false;
   const replication::ShardQuorum quorum(config);
   return editor.get_observations().select_usable(quorum) == quorum.get_all() &&
@@ -267,7 +271,7 @@ void admit_members(ShardEditor& editor) {
     FEDPOOL_COVER("pool.rejoin");
     editor.set_config(readmit_server(editor.get_config(), view));
   }
-  if (should_compare_members(editor, committed_number)) {
+  if (should_compare_members(editor)) {
     editor.set_config(replication::request_comparison(editor.get_config()));
   } else if (editor.get_config().number() == committed_number && is_renewal_due(editor) &&
              !editor.defer_config(ConfigPacing::kSynchronizations, /*max_absent_count=*/0)) {

@@ -43,6 +43,14 @@ bool has_announced_stop(const ManagerContext& context, const health::PeerState& 
                                                            context.get_time());
 }
 
+// The routine heartbeats of a large fleet would find the rest of a failed rack up to 8 s later.
+void check_rack_members(const ManagerContext& context, const std::string& rack) {
+  if (context.is_overloaded()) return;
+  for (const auto& [server_id, member] : context.observations.members) {
+    if (member.peer.server.rack() == rack && !member.is_silent()) context.server.monitor.check_peer(server_id);
+  }
+}
+
 }  // namespace
 
 MemberSession::MemberSession(ManagerContext& context, const proto::ServerRef& server)
@@ -182,6 +190,7 @@ void MemberSession::handle_peer_change() {
   const bool has_restarted = previous.incarnation != view_.peer.incarnation;
   if (!previous.is_responsive && view_.peer.is_responsive)
     count_outage(context_.get_time() - previous.silent_since - previous.unobserved_time);
+  if (previous.is_responsive && !view_.peer.is_responsive) check_rack_members(context_, view_.peer.server.rack());
   view_.is_stopping |= has_announced_stop(context_, view_.peer);
   if (has_restarted) {
     delivery_ = {};

@@ -82,5 +82,25 @@ TEST_F(ConfigPacing, RepairOnContendedHostsIsSpreadAndEnds) {
   EXPECT_OK(cluster.verify_final_state());
 }
 
+TEST(RackFailureInALargeFleet, FirstSilentMemberRevealsTheOthers) {
+  const LargeFleetMode large_fleet_mode;
+  LoadedCluster cluster({.rack_count = 5, .servers_per_rack = 12});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 1024 * kMiB});
+  const bool has_manager = cluster.find_manager(pool_id)->get_rack() == "rack-0";
+  const std::vector<SimulatedServer*> rack = cluster.list_rack_servers(has_manager ? "rack-1" : "rack-0");
+  // Gives the heartbeats of each member another phase.
+  for (SimulatedServer* server : rack) {
+    restart_server(*server);
+    cluster.advance_time(17s);
+  }
+  ASSERT_TRUE(cluster.is_pool_converged(pool_id));
+  for (SimulatedServer* server : rack) server->pause();
+  ASSERT_TRUE(wait_for_state(cluster, pool_id, proto::POOL_STATE_DEGRADED, "have 2 of 3 copies", 10s));
+  cluster.advance_time(2s);
+  const std::string early_reason = cluster.get_pool_status(pool_id).reasons(0);
+  cluster.advance_time(10s);
+  EXPECT_EQ(early_reason, cluster.get_pool_status(pool_id).reasons(0));
+}
+
 }  // namespace
 }  // namespace fedpool::simulation

@@ -36,7 +36,9 @@ On idle processors all versions score 1.0, and so do eight such scenarios in sim
 | Turns only for the starts of repairs, three at a time, and only under contention | The flapping rack scored 0.69: the returns remained. Their burst also ends before the contention shows it | Extended |
 | The number of failed servers from gossip | Gossip called the killed rack down only after about 25 s | Only as a lower bound |
 | **Turns for every config that can wait, after the auction** | Below | Chosen |
-| Heartbeats to the rest of a rack after its first silence | Not built. It would end the repair up to 7 s sooner, but also crowd the auctions of all pools into less time | No |
+| The present timer delay as the contention | One low sample released 13 to 16 repairs of a pool at once, in the quarter and in simulation | Averaged: it rises in 0.5 s and decays in 4 s |
+| Heartbeats to the rest of a rack after its first silence | Pools had found the members of one rack 3 to 6 s apart, and repaired them in two waves. Now within 2 s (simulated) | Added |
+| A shorter window for the p99 in the status | `healthy` promises the last 30 s | No |
 
 A pool hands out turns in the order of the requests, at the rate that covers its affected shards in `1.5 s × contention × √servers`. The sum of all pools' rates is then the fleet's work over that time, without any
 coordination. Each pool's first turn has a phase from its identifier. The pool's members in a rack are a sample of it, from which the number of failed servers is estimated.
@@ -68,6 +70,10 @@ Under contention, a pool also delays its auctions by up to 50 ms per failed serv
 | Killed for 3 s in 8 s (compilers used the idle time of 0.4.1's CPUs) | 20%; 0.76 | 1.2%; 1.0 |
 | Paused for 8 s in 14 s (they used that of ours) | 12%; 0.85 | 1.4%; 1.0 |
 
+Those runs precede the average, the delay of the auctions and the heartbeats to the rack. So do three runs at full size on the quiet machine, which also have the cheaper moves: attainment rose from
+0.55 to 0.73 (runs of 35 s) to 0.86, 0.95 and 0.97 (80 s), and the fleet was healthy never, after 47 s and after 48 s. The first had [a burst of gossip](bugs/overload/gossip-burst-after-a-voter-change.md).
+In the others, requests were on time from 29 s after the kill on, and the status's window held the pools back.
+
 `ConfigPacing.*` counts the configs per 100 ms in simulated time.
 
 ## Costs
@@ -80,5 +86,5 @@ Under contention, a pool also delays its auctions by up to 50 ms per failed serv
 
 - **Hosts without idle time.** At the full rate of the quarter, while the machine's other users left 9% of the processors idle and 1.3% of the requests were late before the failure, the first variant scored 0.58.
   Pacing only spreads the work.
-- **One pool's auction** opens up to 192 connections within about 100 ms. The remaining late seconds, at 2% to 3%, are probably those, and pools that measured no contention just then.
+- **One pool's auction** opens up to 192 connections within about 100 ms. The remaining late seconds, at 2% to 3%, are probably those, and the single low samples that the average has since removed.
 - **Pools with two copies are not paced,** because one more failure would leave them a single copy.

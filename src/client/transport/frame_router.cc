@@ -61,7 +61,7 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
   if (request_id == DelayProber::kRequestId) return delay_prober_.handle_reply(*link);
   if (const auto channel = link_index_.find(link.get()); channel != link_index_.end()) {
     channel->second->record_reply();
-    if (request_id == 0) channel->second->record_ping_reply();
+    if (request_id == 0) handle_ping_reply(*channel->second);
     if (request_id != 0) channel->second->set_expected_latency(reply->header.expected_latency_us * 1us);
     if ((request_id & ReplyReceiver::kPromptFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->record_request_latency(get_receiver_age(request_id));
@@ -82,6 +82,13 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
   if (const ReceiverSlot slot = get_slot(number); slot.receiver != nullptr && slot.number == number) {
     slot.receiver->handle_reply(request_id % ReplyReceiver::kWriteFlag, *reply);
   }
+}
+
+// The median alone may be outdated, and a single late ping may come from a slow server.
+void FrameRouter::handle_ping_reply(PeerChannel& channel) {
+  if (channel.get_ping_age() >= kMinBacklogLatency && get_round_trip().get_median() >= kMinOverloadLatency)
+    backlog_end_time_ = scheduler_.get_time() + kProgressTimeout;
+  channel.record_ping_reply();
 }
 
 void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {

@@ -49,6 +49,9 @@ class FrameRouter : private rpc::FrameHandler {
   DelayProber& get_delay_prober() { return delay_prober_; }
   [[nodiscard]] const rpc::RoundTripEstimator& get_round_trip() const { return endpoint_.get_round_trip(); }
   [[nodiscard]] rpc::HostLink* get_host_link() const { return host_link_; }
+  // Whether, within kProgressTimeout, the round trips of this gateway to most servers have had a backlog. That can
+  // explain any silence, because a new link needs several of them.
+  [[nodiscard]] bool has_recent_backlog() const { return scheduler_.get_time() < backlog_end_time_; }
   // The channel closes some time after its last reference is dropped. The router must outlive it.
   std::shared_ptr<PeerChannel> get_channel(const Address& address);
 
@@ -70,6 +73,7 @@ class FrameRouter : private rpc::FrameHandler {
   ReceiverSlot& get_slot(uint64_t number) { return receiver_slots_[number & (receiver_slots_.size() - 1)]; }
   void handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) override;
   void handle_link_close(const rpc::LinkPtr& link) override;
+  void handle_ping_reply(PeerChannel& channel);
   void notify_owner(rpc::Link& link, ByteSpan header_bytes, const Buffer& payload);
 
   Scheduler& scheduler_;
@@ -78,6 +82,7 @@ class FrameRouter : private rpc::FrameHandler {
   DelayProber delay_prober_{scheduler_};
   PeerChannel::LinkIndex link_index_;
   absl::flat_hash_map<Address, std::weak_ptr<PeerChannel>> channels_;
+  TimePoint backlog_end_time_ = TimePoint::min();
   uint64_t last_receiver_number_ = 0;
   // The size is a power of two, and at least twice receiver_count_. Numbers whose slots are in use are skipped.
   std::vector<ReceiverSlot> receiver_slots_{16};

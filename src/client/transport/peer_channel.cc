@@ -21,8 +21,6 @@ constexpr Duration kMinDiscardedQueueTime = 2s;
 constexpr int kOverloadLifetimeFactor = 4;
 constexpr Duration kMaxOverloadLifetime = 25s;
 constexpr Duration kMaxLateReplyInterval = 5s;
-// A request that waits for faster replies does not come near its timeout.
-constexpr Duration kMinBacklogLatency = 1s;
 // A timely reply this long after the last late one shows that the link has no queue.
 constexpr Duration kCongestionRecoveryTime = 1s;
 

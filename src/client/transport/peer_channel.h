@@ -13,6 +13,8 @@ namespace fedpool::client {
 
 // A reply that takes this long shows an overload.
 inline constexpr Duration kMinOverloadLatency = 250ms;
+// A request that waits for faster replies does not come near its timeout.
+inline constexpr Duration kMinBacklogLatency = 1s;
 // An overload explains no longer silence.
 inline constexpr Duration kMaxOverloadSilence = 10s;
 

@@ -73,9 +73,11 @@ Duration ShardRoute::get_overload_latency(MemberSet members) const {
 bool ShardRoute::has_timed_out(TimePoint deadline, bool needs_write_quorum) const {
   const TimePoint now = scheduler_.get_time();
   if (now < deadline) return false;
+  if (now >= deadline + kMaxDeadlineExtension) return true;
+  if (router_.has_recent_backlog()) return false;
   MemberSet progressing;
   for (size_t index = 0; index < channels_.size(); ++index) progressing[index] = channels_[index]->is_progressing();
-  if (progressing.none() || now >= deadline + kMaxDeadlineExtension) return true;
+  if (progressing.none()) return true;
   const MemberSet answering = progressing | ~find_unresponsive(kTimeoutPollInterval);
   if (!needs_write_quorum) return !is_majority(answering);
   return !is_write_quorum(answering & ~find_with_stalled_writes(kMaxOverloadSilence));

@@ -29,6 +29,7 @@ class ShardRoute : public replication::ShardQuorum {
  public:
   ShardRoute(FrameRouter& router, proto::ShardConfig config, replication::Relocations relocations = {})
       : ShardQuorum(std::move(config), std::move(relocations)),
+        router_(router),
         scheduler_(router.get_scheduler()),
         round_trip_(router.get_round_trip()),
         host_link_(router.get_host_link()) {
@@ -71,7 +72,7 @@ class ShardRoute : public replication::ShardQuorum {
   // unreachable.
   [[nodiscard]] Duration estimate_write_delay() const;
   // Whether a request must fail. It outlives `deadline` while a member is progressing, and the members that are
-  // progressing or answer promptly are a quorum.
+  // progressing or answer promptly are a quorum, or while the gateway itself has a backlog.
   [[nodiscard]] bool has_timed_out(TimePoint deadline, bool needs_write_quorum = false) const;
   // Returns when has_timed_out(deadline) should be called next.
   [[nodiscard]] TimePoint get_check_time(TimePoint deadline) const {
@@ -98,6 +99,7 @@ class ShardRoute : public replication::ShardQuorum {
  private:
   [[nodiscard]] Duration get_overload_latency(MemberSet members) const;
 
+  const FrameRouter& router_;
   const Scheduler& scheduler_;
   const rpc::RoundTripEstimator& round_trip_;
   const rpc::HostLink* host_link_;

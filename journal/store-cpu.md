@@ -57,3 +57,30 @@ The earlier 2.7 to 4.2 s for 20 GiB came from an overloaded host. Before these c
 
 No function of the store has over 4%, and the largest are those that first touch a leaf, a page or the bitmap. So index updates without `malloc` could gain
 5% at most, and a synchronous lookup 2%, against an earlier estimate of two times. Neither was built.
+
+## Sparse traffic and full disks
+
+Figures are **measured** on a shared machine unless marked. Its speed varied by a factor of 1.8 with its other load, so only simultaneous pairs compare.
+
+**Device operations are at their limit in `thousand_servers`.** Simulated at a tenth of its size, a write to a replica makes 1.03 requests: 0.99 for the data with
+its tail, 0.02 for journal pages and 0.01 for tail slots and checkpoints. The cache serves 60% of the reads. That is 2.1 operations per request, of which 1.8 are
+the three copies. The scrub was the only large addition.
+
+**The store's 18% of a server is flat.** No function has more than 0.5%. Each server runs for about 50 µs at a time, so nearly every line of code and data that a
+commit touches is a cache miss. With full disks the store takes 32%, and write-backs also cause two thirds of the device operations and their wake-ups.
+
+| Change | Before | After |
+|---|---|---|
+| A busy server scrubs at the planned rate, or one read in 5 s | 10 reads a second; 6% of a server | 0.2 reads a second (simulated) |
+| The cache looks up a cell, not each of its blocks; full disks | Lookups 4.4% of a server | 1.6%, and 1.3% more in the callers that now take the misses |
+| The confirmation timer restarts when half of its delay has passed | 0.07 wake-ups per write (simulated) | None while writes are at most 125 ms apart |
+| A hash lookup to edit an object; the highest flush rank is remembered; a reservation is checked every 16 commits; the first branch and slots of an object are inline | 2.0% of a server | 0.8% |
+| The last three together: server CPU time in two simultaneous pairs | | Sparse: -1.1% and +0.5%. Full disks: -5.2% and -0.2%. |
+
+We had expected 3% and 8%. A removed miss often only moves to the next function that reads the same line.
+
+| Also considered | Why not |
+|---|---|
+| No cache of small overwrites on an idle device | It costs 1.4% of a server, and saves 0.25 device reads and their wake-ups per request. |
+| Encoding the tail directly in the joined buffer | At most 0.3% |
+| Fewer release records (0.77 per write) | Each shard is written too rarely for its next write to carry the watermark. They cost about 1%. |

@@ -403,6 +403,18 @@ def test_nbd_clients_of_one_gateway_exclude_each_other(fleet: Fleet) -> None:
     wait_until(lambda: not get_holder(fleet), "the end of the claim")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the claim does not name its NBD client")
+def test_nbd_holder_keeps_its_claim_through_a_restart_of_its_gateway(fleet: Fleet) -> None:
+    fleet.cli.run("volume", "set", VOLUME, "--exclusive")
+    holder = fleet.connect_volume(VOLUME, "source")
+    holder.pwrite(b"a" * BLOCK_BYTES, 0)
+    fleet.kill_processes("source")
+    start_gateway(fleet, "source")
+    holder = fleet.connect_volume(VOLUME, "source")
+    subprocess.run(["qemu-io", "--format=raw", "--cmd=write -P 0x62 0 4096", holder.get_uri()], check=False)
+    assert read_first_byte(fleet) == b"a"
+
+
 def test_gateways_of_one_name_exclude_each_other(fleet: Fleet) -> None:
     fleet.cli.run("volume", "set", VOLUME, "--exclusive")
     fleet.add_gateway("twin", name="source")

@@ -120,6 +120,8 @@ def test_value_that_was_read_from_a_bare_majority_survives_an_old_disk(fleet: Fl
     fleet.set_join_addresses(replica_a, replica_b, replica_c)
     fleet.add_gateway("reader")
     reader = fleet.connect_volume("db/disk", "reader")
+    # That connection takes the shard over, and the writer needs a write quorum to take it back.
+    assert write_blocks(writer, 1, [BLOCK_BYTES]) == {BLOCK_BYTES: 1}
     copy = copy_running_disk(fleet, replica_b)
     fleet.kill_processes(*set(fleet.list_server_names()) - {replica_b, replica_c})
     block = make_block(2, 0)

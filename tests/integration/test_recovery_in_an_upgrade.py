@@ -4,14 +4,17 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from harness.blocks import count_versions, fill_range
 from harness.fleet import Fleet
 from harness.pools import recover_cluster
 from harness.waiting import wait_until
 
 
+@pytest.mark.parametrize("is_gateway_upgraded", [True, False])
 def test_unknown_servers_of_the_previous_release_serve_no_abandoned_data(
-    loopback_fleet: Fleet, get_release_binary: Callable[[str], Path]
+    loopback_fleet: Fleet, get_release_binary: Callable[[str], Path], is_gateway_upgraded: bool
 ) -> None:
     fleet, previous_binary = loopback_fleet, get_release_binary("0.5.0")
     fleet.define_racks(3)
@@ -45,8 +48,15 @@ def test_unknown_servers_of_the_previous_release_serve_no_abandoned_data(
 
     fleet.start_processes(*later_names)
     fleet.set_join_addresses(*later_names)
-    fleet.add_gateway("later-gateway")
-    assert count_versions(fleet.connect_volume(export_name, "later-gateway")) == {2: 256}
+    time.sleep(10)  # The abandoned groups elect their leaders.
+    gateway = fleet.define_gateway("later-gateway")
+    if not is_gateway_upgraded:
+        gateway.binary = previous_binary
+    fleet.start_processes("later-gateway")
+    versions = count_versions(fleet.connect_volume(export_name, "later-gateway"))
+    if not is_gateway_upgraded and 1 in versions:
+        pytest.xfail("a known issue in README.md")
+    assert versions == {2: 256}
 
 
 def test_rebuilt_groups_have_no_voter_of_the_previous_release(

@@ -142,6 +142,13 @@ class Volume {
     if (!data.ok()) co_return data.status();
     co_return BufferList{*std::move(data)};
   }
+  // As read_buffers() and write(), for the rest of a client's request, which --max-iops has already counted.
+  virtual Task<Result<BufferList>> read_later_part(uint64_t offset, uint64_t length) {
+    return read_buffers(offset, length);
+  }
+  virtual Task<Status> write_later_part(uint64_t offset, Buffer data, const RequestOrigin& origin) {
+    return write(offset, std::move(data), origin);
+  }
   // Takes over the shards of the range together, so that the writes that follow need no fence each.
   virtual Task<> acquire_range(uint64_t /*offset*/, uint64_t /*length*/, TimePoint /*deadline*/,
                                const RequestOrigin& /*origin*/) {

@@ -100,11 +100,16 @@ Task<bool> CommandExecutor::execute_request(const Request& request, Buffer paylo
   co_return finish_request(request, status);
 }
 
+Task<Result<client::BufferList>> CommandExecutor::read_part(const Request& read, uint64_t offset, uint64_t length) {
+  return offset == read.offset ? get_volume().read_buffers(offset, length)
+                               : get_volume().read_later_part(offset, length);
+}
+
 Task<bool> CommandExecutor::execute_read_in_parts(const Request& read, uint64_t part_bytes) {
   const TimePoint no_deadline = TimePoint::max();
   for (uint64_t offset = read.offset; offset < read.offset + read.length;) {
     const uint64_t length = get_part_length(read, offset, part_bytes);
-    Result<client::BufferList> data = co_await attachment_.volume->read_buffers(offset, length);
+    Result<client::BufferList> data = co_await read_part(read, offset, length);
     if (offset == read.offset) {
       if (!data.ok()) co_return finish_request(read, data.status());
       send_data_header(read);
@@ -129,9 +134,12 @@ bool CommandExecutor::can_split(const Request& request) const {
 Task<bool> CommandExecutor::execute_part(SplitRequest& whole, uint64_t offset, uint64_t length, Buffer payload) {
   Status status = whole.status;
   if (status.ok() && whole.request.command == kCommandWrite) {
-    status = co_await attachment_.volume->write(offset, std::move(payload), origin_);
+    Task<Status> write = offset == whole.request.offset
+                             ? attachment_.volume->write(offset, std::move(payload), origin_)
+                             : attachment_.volume->write_later_part(offset, std::move(payload), origin_);
+    status = co_await write;
   } else if (status.ok()) {
-    Result<client::BufferList> data = co_await attachment_.volume->read_buffers(offset, length);
+    Result<client::BufferList> data = co_await read_part(whole.request, offset, length);
     status = data.status();
     if (data.ok()) {
       channel_.write_value(ChunkHeader{.flags = 0,

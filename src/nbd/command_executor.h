@@ -38,6 +38,7 @@ class CommandExecutor {
 
  private:
   [[nodiscard]] std::optional<uint16_t> get_permitted_flags(uint16_t command) const;
+  Task<Result<client::BufferList>> read_part(const Request& read, uint64_t offset, uint64_t length);
   void send_chunk_header(const Request& request, ChunkType type, size_t length);
   bool finish_request(const Request& request, const Status& status);
   void send_data_header(const Request& request);

@@ -68,8 +68,9 @@ class VolumeTraffic {
   // Gives the volume's limits until the manager does.
   void apply_layout(const proto::VolumeLayout& volume);
   // Returns the wait that must precede a PendingRequest, if any. It counts toward no timeout and no latency.
-  std::optional<Task<>> throttle_request(uint64_t payload_bytes) {
-    return state_->limiter.throttle_request(payload_bytes);
+  std::optional<Task<>> throttle_request(LimitCharge charge) { return state_->limiter.throttle_request(charge); }
+  std::optional<Task<>> throttle_snapshot_read(LimitCharge charge) {
+    return state_->limiter.throttle_snapshot_read(charge);
   }
   RequestTracker& get_tracker() { return pool_.tracker_; }
   VolumeBudget& get_budget() { return state_->budget; }

@@ -15,6 +15,13 @@ namespace {
 constexpr Duration kBurstTime = 100ms;
 constexpr Duration kMaxSleepTime = 1min;
 constexpr double kMinUnstableChange = 0.25;
+// A snapshot may take this part of a rate even from an empty bucket.
+constexpr double kSnapshotRateFraction = 0.5;
+// It takes more only from the tokens above this part of the burst, which stay for the volume's next requests.
+constexpr double kReservedBurstFraction = 0.25;
+constexpr Duration kMaxInstallmentDelay = 10ms;
+
+double get_request_count(LimitCharge charge) { return charge.is_later_part ? 0 : 1; }
 
 }  // namespace
 
@@ -42,6 +49,25 @@ bool VolumeLimiter::Limit::consume_tokens(double amount, TimePoint now) {
   return unreported_amount_ > burst_ && std::exchange(is_reported_idle_, false);
 }
 
+bool VolumeLimiter::Limit::has_spare_tokens(double amount, TimePoint now) const {
+  return amount == 0 || has_tokens(amount + kReservedBurstFraction * burst_, now);
+}
+
+Duration VolumeLimiter::Limit::get_installment_delay(double amount) const {
+  if (rate_ == 0 || amount == 0) return {};
+  return from_seconds(std::min(amount / (kSnapshotRateFraction * rate_), to_seconds(kMaxInstallmentDelay))) + 1us;
+}
+
+double VolumeLimiter::Limit::consume_installment(double amount, Duration delay, TimePoint now) {
+  if (rate_ == 0) return 0;
+  const double spare_amount = bucket_.get_balance(now) - kReservedBurstFraction * burst_;
+  const double installment =
+      std::min(amount, std::max(spare_amount, kSnapshotRateFraction * rate_ * to_seconds(delay)));
+  bucket_.consume(installment, now);
+  unreported_amount_ += installment;
+  return amount - installment;
+}
+
 void VolumeLimiter::Limit::cancel_debt(TimePoint now) {
   const double debt = std::max(0.0, -bucket_.get_balance(now));
   bucket_.consume(-debt, now);
@@ -62,28 +88,37 @@ std::optional<proto::RateUsage> VolumeLimiter::Limit::take_usage(TimePoint now) 
   return usage;
 }
 
-std::optional<Task<>> VolumeLimiter::throttle_request(uint64_t payload_bytes) {
+std::optional<Task<>> VolumeLimiter::throttle_request(LimitCharge charge) {
   const TimePoint now = scheduler_.get_time();
-  if (waiting_count_ > 0 || !requests_.has_tokens(1, now) ||
-      !bytes_.has_tokens(static_cast<double>(payload_bytes), now))
-    return wait_for_tokens(payload_bytes);
-  charge_request(payload_bytes);
+  if (waiting_count_ > 0 || !requests_.has_tokens(get_request_count(charge), now) ||
+      !bytes_.has_tokens(static_cast<double>(charge.payload_bytes), now))
+    return wait_for_tokens(charge);
+  charge_request(charge);
   return std::nullopt;
 }
 
-void VolumeLimiter::charge_request(uint64_t payload_bytes) {
+std::optional<Task<>> VolumeLimiter::throttle_snapshot_read(LimitCharge charge) {
   const TimePoint now = scheduler_.get_time();
-  bool needs_report = requests_.consume_tokens(1, now);
-  needs_report |= bytes_.consume_tokens(static_cast<double>(payload_bytes), now);
+  if (waiting_snapshot_count_ > 0 || !requests_.has_spare_tokens(get_request_count(charge), now) ||
+      !bytes_.has_spare_tokens(static_cast<double>(charge.payload_bytes), now))
+    return wait_for_installments(charge);
+  charge_request(charge);
+  return std::nullopt;
+}
+
+void VolumeLimiter::charge_request(LimitCharge charge) {
+  const TimePoint now = scheduler_.get_time();
+  bool needs_report = requests_.consume_tokens(get_request_count(charge), now);
+  needs_report |= bytes_.consume_tokens(static_cast<double>(charge.payload_bytes), now);
   if (needs_report) request_report_();
 }
 
-Task<> VolumeLimiter::wait_for_tokens(uint64_t payload_bytes) {
+Task<> VolumeLimiter::wait_for_tokens(LimitCharge charge) {
   FEDPOOL_COVER("traffic.throttled_request");
   const ScopedIncrement waiting(waiting_count_);
   const Mutex::Guard lock = co_await queue_.lock();
-  charge_request(payload_bytes);
-  // Only this request can be in debt. If it is cancelled, it transfers nothing.
+  charge_request(charge);
+  // The debt is at most this request's, because snapshots take less than accrues. If cancelled, it transfers nothing.
   const absl::Cleanup cancel_debts = [this] {
     requests_.cancel_debt(scheduler_.get_time());
     bytes_.cancel_debt(scheduler_.get_time());
@@ -93,6 +128,24 @@ Task<> VolumeLimiter::wait_for_tokens(uint64_t payload_bytes) {
     if (ready_time <= now) co_return;
     if (requests_.needs_report(now) || bytes_.needs_report(now)) request_report_();
     co_await rates_changed_.wait_until(ready_time);
+  }
+}
+
+// A debt would delay the volume's requests until all tokens of a large read had accrued.
+Task<> VolumeLimiter::wait_for_installments(LimitCharge charge) {
+  const ScopedIncrement waiting(waiting_snapshot_count_);
+  const Mutex::Guard lock = co_await snapshot_queue_.lock();
+  double request_count = get_request_count(charge);
+  auto byte_count = static_cast<double>(charge.payload_bytes);
+  for (Duration delay{};; co_await sleep_for(scheduler_, delay)) {
+    const TimePoint now = scheduler_.get_time();
+    request_count = requests_.consume_installment(request_count, delay, now);
+    byte_count = bytes_.consume_installment(byte_count, delay, now);
+    if (request_count == 0 && byte_count == 0) co_return;
+    if ((request_count > 0 && !requests_.is_reported_throttled()) ||
+        (byte_count > 0 && !bytes_.is_reported_throttled()))
+      request_report_();
+    delay = std::max(requests_.get_installment_delay(request_count), bytes_.get_installment_delay(byte_count));
   }
 }
 

@@ -11,6 +11,12 @@
 
 namespace fedpool::traffic {
 
+// What a request, or a part of one, takes from the limits.
+struct LimitCharge {
+  uint64_t payload_bytes = 0;
+  bool is_later_part = false;  // An earlier part has counted as the request.
+};
+
 // Holds one volume's requests on one thread of a gateway to its shares of --max-iops and --max-bandwidth.
 class VolumeLimiter {
  public:
@@ -20,7 +26,10 @@ class VolumeLimiter {
 
   // Returns the wait that must precede the request, if any. Requests pass in FIFO order, each once all its tokens
   // have accrued, so the end of a volume forgives nothing.
-  std::optional<Task<>> throttle_request(uint64_t payload_bytes);
+  std::optional<Task<>> throttle_request(LimitCharge charge);
+  // The same for the volume's snapshots, in a queue of their own. They get half of each rate and what the volume leaves
+  // of the rest, so a volume below half of its limits does not wait for them.
+  std::optional<Task<>> throttle_snapshot_read(LimitCharge charge);
   // Moves the usage since the previous call to `demand`.
   void take_demand(proto::VolumeDemand& demand);
   // Per second. 0 is no limit.
@@ -38,6 +47,13 @@ class VolumeLimiter {
     [[nodiscard]] bool has_tokens(double amount, TimePoint now) const {
       return rate_ == 0 || bucket_.get_balance(now) >= amount;
     }
+    // Whether a snapshot may take `amount` at once.
+    [[nodiscard]] bool has_spare_tokens(double amount, TimePoint now) const;
+    // Returns the time until the next installment of a snapshot that lacks `amount`.
+    [[nodiscard]] Duration get_installment_delay(double amount) const;
+    // Consumes what a snapshot may take of `amount` after it has waited for `delay`, and returns the rest.
+    double consume_installment(double amount, Duration delay, TimePoint now);
+    [[nodiscard]] bool is_reported_throttled() const { return is_reported_throttled_; }
     [[nodiscard]] bool needs_report(TimePoint now) const {
       return !is_reported_throttled_ && get_ready_time(now) > now;
     }
@@ -59,8 +75,9 @@ class VolumeLimiter {
   // Absorbs random arrivals at a low rate.
   static constexpr double kMinBurstCount = 4;
 
-  void charge_request(uint64_t payload_bytes);
-  Task<> wait_for_tokens(uint64_t payload_bytes);
+  void charge_request(LimitCharge charge);
+  Task<> wait_for_tokens(LimitCharge charge);
+  Task<> wait_for_installments(LimitCharge charge);
 
   Scheduler& scheduler_;
   std::function<void()> request_report_;
@@ -68,6 +85,8 @@ class VolumeLimiter {
   Limit bytes_{kMinBurstCount * kIoUnitBytes};
   size_t waiting_count_ = 0;
   Mutex queue_{scheduler_};
+  size_t waiting_snapshot_count_ = 0;
+  Mutex snapshot_queue_{scheduler_};
   Condition rates_changed_{scheduler_};
 };
 

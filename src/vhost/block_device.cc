@@ -417,7 +417,10 @@ Task<> BlockDevice::run_request(Queue& queue, BlockRequest request, WriteKind ki
     Status status;
     while (is_copied && !has_failed_) {
       if (request.operation == Operation::kRead) {
-        const Result<client::BufferList> buffers = co_await volume_->read_buffers(offset, length);
+        Task<Result<client::BufferList>> read = offset == request.offset && status.ok()
+                                                    ? volume_->read_buffers(offset, length)
+                                                    : volume_->read_later_part(offset, length);
+        const Result<client::BufferList> buffers = co_await read;
         status = buffers.status();
         is_copied = !status.ok() || std::ranges::all_of(*buffers, [&](const Buffer& buffer) {
           return !has_failed_ && request.chain.writable.write_bytes(memory_, buffer);

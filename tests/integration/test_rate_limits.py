@@ -5,12 +5,15 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness.fleet import Fleet, run_fleet
 from harness.nbd_clients import run_client
+from vhost_front_end import DATA_ADDRESS, FrontEnd, Request
 
 GATEWAY_NAMES = ("gateway", "gateway-1", "gateway-2")
 RUN_TIME_S = 12
@@ -78,6 +81,45 @@ def test_pool_limits_cover_nbd_and_vhost_user_together(binary: Path, fleet: Flee
     guest_iops = json.loads(guest_output.result())["iops"]
     assert guest_iops + nbd_iops == pytest.approx(128, rel=0.1)
     assert guest_iops == pytest.approx(64, rel=0.2)
+
+
+def test_large_request_counts_once_toward_max_iops(fleet: Fleet, tmp_path: Path) -> None:
+    create_pool(fleet, "large")
+    volume = create_volume(fleet, "large/disk", "--max-iops=1")
+    fleet.cli.run("snapshot", "create", f"{volume}@base")
+    path = tmp_path / "guest.sock"
+    fleet.add_gateway("large-guest", vhost_user=f"{create_volume(fleet, 'large/guest', '--max-iops=1')}={path}")
+    handle, snapshot = fleet.connect_volume(volume), fleet.connect_volume(f"{volume}@base")
+    length = 15 * MIB
+    with ExitStack() as stack:
+        guest = FrontEnd(stack)
+        guest.start_device(path)
+        start_time = time.monotonic()
+        # These have 30 parts over NBD and 8 over vhost-user, and each would take 1 s.
+        handle.pwrite(bytes(length), 0)
+        handle.pread(length, 0)
+        snapshot.pread(length, 0)
+        assert time.monotonic() < start_time + 20
+        start_time = time.monotonic()
+        for request_type in (Request.WRITE, Request.READ) * 3:
+            assert guest.run_request(request_type, 0, (DATA_ADDRESS, length)) == 0
+        assert 1 < time.monotonic() - start_time < 20
+
+
+def test_snapshot_reads_do_not_delay_the_writer_of_a_limited_volume(fleet: Fleet) -> None:
+    create_pool(fleet, "backup")
+    volume = create_volume(fleet, "backup/disk", "--max-bandwidth=256KiB/s")
+    fleet.cli.run("snapshot", "create", f"{volume}@base")
+    handle, snapshot = fleet.connect_volume(volume), fleet.connect_volume(f"{volume}@base")
+    # The read takes 64 s.
+    snapshot.aio_pread_structured(nbd.Buffer(16 * MIB), 0, lambda *_: 0, flags=nbd.CMD_FLAG_DF)
+    start_time = time.monotonic()
+    for _ in range(20):
+        time.sleep(0.1)
+        handle.pwrite(bytes(4096), 0)
+    assert time.monotonic() < start_time + 30
+    snapshot.poll(0)
+    assert snapshot.aio_in_flight() == 1
 
 
 def test_volume_limit_changes_online(fleet: Fleet) -> None:

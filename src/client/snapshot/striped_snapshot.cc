@@ -98,8 +98,9 @@ Task<Result<Buffer>> StripedSnapshot::read(uint64_t offset, uint64_t length) {
   co_return join_buffers(co_await read_buffers(offset, length), length);
 }
 
-Task<Result<BufferList>> StripedSnapshot::read_buffers(uint64_t offset, uint64_t length) {
-  if (std::optional<Task<>> wait = volume_->get_traffic().throttle_request(length)) co_await *wait;
+Task<Result<BufferList>> StripedSnapshot::read_part(uint64_t offset, uint64_t length, bool is_later_part) {
+  if (std::optional<Task<>> wait = volume_->get_traffic().throttle_snapshot_read({length, is_later_part}))
+    co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
   const ScopedIncrement in_progress = volume_->count_request();
   const StripedVolume::PieceLayout layout = volume_->make_piece_layout(offset, length, /*is_write=*/false);

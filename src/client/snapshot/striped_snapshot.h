@@ -26,7 +26,12 @@ class StripedSnapshot final : public Snapshot {
   [[nodiscard]] uint64_t get_snapshot_id() const override { return snapshot_id_; }
   [[nodiscard]] const std::vector<SnapshotName>& list_earlier_snapshots() const override { return earlier_snapshots_; }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
-  Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;
+  Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override {
+    return read_part(offset, length, /*is_later_part=*/false);
+  }
+  Task<Result<BufferList>> read_later_part(uint64_t offset, uint64_t length) override {
+    return read_part(offset, length, /*is_later_part=*/true);
+  }
   Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) override;
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override;
   Task<Result<std::vector<AllocationExtent>>> get_allocation(uint64_t offset, uint64_t length) override;
@@ -40,6 +45,7 @@ class StripedSnapshot final : public Snapshot {
  private:
   using LocationLister = std::function<Task<Result<Locations>>(SnapshotReader&, BlockRange)>;
 
+  Task<Result<BufferList>> read_part(uint64_t offset, uint64_t length, bool is_later_part);
   [[nodiscard]] Status check_range(uint64_t offset, uint64_t length) const;
   // Returns the options of a request that yields to tenants.
   [[nodiscard]] RequestOptions make_options() const;

@@ -184,8 +184,8 @@ Task<Result<Buffer>> StripedVolume::read(uint64_t offset, uint64_t length) {
   co_return join_buffers(co_await read_buffers(offset, length), length);
 }
 
-Task<Result<BufferList>> StripedVolume::read_buffers(uint64_t offset, uint64_t length) {
-  if (std::optional<Task<>> wait = traffic_.throttle_request(length)) co_await *wait;
+Task<Result<BufferList>> StripedVolume::read_part(uint64_t offset, uint64_t length, bool is_later_part) {
+  if (std::optional<Task<>> wait = traffic_.throttle_request({length, is_later_part})) co_await *wait;
   FEDPOOL_CO_RETURN_IF_ERROR(check_range(offset, length));
   const ScopedIncrement in_progress(request_count_);
   VolumeRequest request = start_request(nullptr, length);
@@ -227,9 +227,10 @@ Task<uint64_t> StripedVolume::observe_writers() {
 
 Task<Status> StripedVolume::write_part(WriteRequest& request, uint64_t offset, uint64_t length, Buffer data,
                                        const RequestOrigin& origin) {
+  const bool is_later_part = request.has_started_part();
   request.start_part(offset);
-  return data.empty() ? zero_bytes(offset, length, origin, &request)
-                      : write_bytes(offset, std::move(data), origin, &request);
+  return data.empty() ? zero_bytes(offset, length, origin, &request, is_later_part)
+                      : write_bytes(offset, std::move(data), origin, &request, is_later_part);
 }
 
 Task<> StripedVolume::register_writer(PersistentWriter& writer) {
@@ -251,8 +252,8 @@ Task<> StripedVolume::register_writer(PersistentWriter& writer) {
 }
 
 Task<Status> StripedVolume::write_bytes(uint64_t offset, Buffer data, const RequestOrigin& origin,
-                                        WriteRequest* write_request) {
-  if (std::optional<Task<>> wait = traffic_.throttle_request(data.size())) {
+                                        WriteRequest* write_request, bool is_later_part) {
+  if (std::optional<Task<>> wait = traffic_.throttle_request({data.size(), is_later_part})) {
     const ScopedIncrement throttled = origin.count_throttled_write();
     co_await *wait;
   }
@@ -291,8 +292,8 @@ Task<Result<bool>> StripedVolume::is_unwritten(ShardRange range, PersistentWrite
 }
 
 Task<Status> StripedVolume::zero_bytes(uint64_t offset, uint64_t length, const RequestOrigin& origin,
-                                       WriteRequest* write_request) {
-  if (std::optional<Task<>> wait = traffic_.throttle_request(0)) {
+                                       WriteRequest* write_request, bool is_later_part) {
+  if (std::optional<Task<>> wait = traffic_.throttle_request({0, is_later_part})) {
     const ScopedIncrement throttled = origin.count_throttled_write();
     co_await *wait;
   }

@@ -83,13 +83,21 @@ class StripedVolume final : public Volume, public MapHolder {
   void remove_guest(Claimant& guest, bool has_finished) override { get_claim().remove_guest(guest, has_finished); }
   [[nodiscard]] uint64_t get_size_bytes() const override { return map_.get_size_bytes(); }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t length) override;
-  Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override;
+  Task<Result<BufferList>> read_buffers(uint64_t offset, uint64_t length) override {
+    return read_part(offset, length, /*is_later_part=*/false);
+  }
+  Task<Result<BufferList>> read_later_part(uint64_t offset, uint64_t length) override {
+    return read_part(offset, length, /*is_later_part=*/true);
+  }
   Task<> acquire_range(uint64_t offset, uint64_t length, TimePoint deadline, const RequestOrigin& origin) override;
   Task<Status> write(uint64_t offset, Buffer data, const RequestOrigin& origin) override {
-    return write_bytes(offset, std::move(data), origin, nullptr);
+    return write_bytes(offset, std::move(data), origin, nullptr, /*is_later_part=*/false);
+  }
+  Task<Status> write_later_part(uint64_t offset, Buffer data, const RequestOrigin& origin) override {
+    return write_bytes(offset, std::move(data), origin, nullptr, /*is_later_part=*/true);
   }
   Task<Status> write_zeroes(uint64_t offset, uint64_t length, const RequestOrigin& origin) override {
-    return zero_bytes(offset, length, origin, nullptr);
+    return zero_bytes(offset, length, origin, nullptr, /*is_later_part=*/false);
   }
   Task<Status> write_part(WriteRequest& request, uint64_t offset, uint64_t length, Buffer data,
                           const RequestOrigin& origin) override;
@@ -146,9 +154,12 @@ class StripedVolume final : public Volume, public MapHolder {
 
  private:
   void set_attached(bool is_attached);
+  Task<Result<BufferList>> read_part(uint64_t offset, uint64_t length, bool is_later_part);
   // `write_request` may be null.
-  Task<Status> write_bytes(uint64_t offset, Buffer data, const RequestOrigin& origin, WriteRequest* write_request);
-  Task<Status> zero_bytes(uint64_t offset, uint64_t length, const RequestOrigin& origin, WriteRequest* write_request);
+  Task<Status> write_bytes(uint64_t offset, Buffer data, const RequestOrigin& origin, WriteRequest* write_request,
+                           bool is_later_part);
+  Task<Status> zero_bytes(uint64_t offset, uint64_t length, const RequestOrigin& origin, WriteRequest* write_request,
+                          bool is_later_part);
   // `writer` is null for a read.
   VolumeRequest start_request(const RequestOrigin* writer, uint64_t payload_bytes);
   // Returns the task `operation(index)` for a single piece, or else one that runs `count` of them. If `operation` is a

@@ -149,6 +149,7 @@ class WriteRequest {
   // The pieces of a part that have succeeded are left out when it is repeated.
   [[nodiscard]] bool has_piece(uint32_t shard_index, BlockRange blocks) const;
   void record_piece(uint32_t shard_index, BlockRange blocks) { pieces_.emplace_back(shard_index, blocks); }
+  [[nodiscard]] bool has_started_part() const { return part_offset_.has_value(); }
   // Call for each part. A call with the offset of the previous one repeats it.
   void start_part(uint64_t offset);
 

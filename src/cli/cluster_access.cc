@@ -3,12 +3,16 @@
 #include <filesystem>
 
 #include "base/log.h"
+#include "base/task_scope.h"
 #include "rpc/secret_file.h"
 #include "runtime/condition.h"
+#include "runtime/linux/blocking_call.h"
 #include "runtime/linux/shared_memory.h"
 
 namespace fedpool::cli {
 namespace {
+
+constexpr Duration kSecretPollInterval = 1s;
 
 // The processes of one user in one network namespace share a link, whatever their --host.
 rpc::LinkOptions load_link_options(const Arguments& arguments) {
@@ -22,6 +26,39 @@ rpc::LinkOptions load_link_options(const Arguments& arguments) {
   static_assert(std::atomic<TimePoint>::is_always_lock_free && sizeof(rpc::LinkIdleTimes) <= sizeof(HostMemory));
   options.idle_times = {*memory, reinterpret_cast<rpc::LinkIdleTimes*>((*memory)->data())};
   return options;
+}
+
+// The file's system may hang, or be on a volume that this process serves. At its limit of tasks, the process reads the
+// file itself, so that it still follows a rotation.
+Task<Result<rpc::ClusterSecret>> reload_secret_file(BlockingThread& thread, std::string path) {
+  const auto contents = std::make_shared<Result<rpc::SecretFile>>();
+  const std::function<Status()> parse_file = [contents, path] {
+    *contents = rpc::parse_secret_file(path);
+    return absl::OkStatus();
+  };
+  if (!(co_await thread.run_function(parse_file)).ok()) parse_file().IgnoreError();
+  FEDPOOL_CO_RETURN_IF_ERROR(contents->status());
+  co_return (*contents)->to_secret();
+}
+
+Task<> poll_secret_file(LinuxRuntime& runtime, std::string path, rpc::ClusterSecret secret, rpc::Endpoint* endpoint) {
+  BlockingThread thread(runtime);
+  for (Status previous_status;;) {
+    co_await sleep_until(runtime, runtime.get_next_tick(kSecretPollInterval));
+    const Result<rpc::ClusterSecret> loaded = co_await reload_secret_file(thread, path);
+    Status status = loaded.status();
+    if (loaded.ok() && loaded->get_subject().has_value() != secret.get_subject().has_value()) {
+      status = absl::FailedPreconditionError("a change between a secret and a gateway credential needs a restart");
+    } else if (loaded.ok() && loaded->get_keys() != secret.get_keys()) {
+      // A paused process can miss every step of a rotation, so the file need not share a key with `secret`.
+      secret.replace_keys(*loaded);
+      log_info("loaded the changed secret file {}", path);
+      if (endpoint != nullptr) endpoint->review_links();
+    }
+    if (status != std::exchange(previous_status, status) && !status.ok()) {
+      log_warning("keeping the present secret instead of {}: {}", path, get_message(status));
+    }
+  }
 }
 
 }  // namespace
@@ -45,24 +82,12 @@ Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments) {
                               .link = load_link_options(arguments)};
 }
 
-Task<> follow_secret_file(Runtime& runtime, std::string path, rpc::ClusterSecret secret, rpc::Endpoint* endpoint) {
-  constexpr Duration kPollInterval = 1s;
+Task<> follow_secret_file(LinuxRuntime& runtime, std::string path, rpc::ClusterSecret secret, rpc::Endpoint* endpoint) {
+  TaskScope polls;
   // A pipe can be read only once.
-  std::error_code error;
-  const bool is_regular_file = std::filesystem::is_regular_file(path, error);
-  for (Status previous_status;; co_await sleep_until(runtime, runtime.get_next_tick(kPollInterval))) {
-    const Result<rpc::ClusterSecret> loaded = is_regular_file ? rpc::read_secret_file(path) : secret;
-    Status status = loaded.status();
-    if (loaded.ok() && loaded->get_subject().has_value() != secret.get_subject().has_value()) {
-      status = absl::FailedPreconditionError("a change between a secret and a gateway credential needs a restart");
-    } else if (loaded.ok() && loaded->get_keys() != secret.get_keys()) {
-      // A paused process can miss every step of a rotation, so the file need not share a key with `secret`.
-      secret.replace_keys(*loaded);
-      log_info("loaded the changed secret file {}", path);
-    }
-    if (status != std::exchange(previous_status, status) && !status.ok()) {
-      log_warning("keeping the present secret instead of {}: {}", path, get_message(status));
-    }
+  if (std::error_code error; std::filesystem::is_regular_file(path, error))
+    polls.spawn(poll_secret_file(runtime, std::move(path), std::move(secret), endpoint));
+  for (;; co_await sleep_until(runtime, runtime.get_next_tick(kSecretPollInterval))) {
     if (endpoint != nullptr) endpoint->review_links();
   }
 }

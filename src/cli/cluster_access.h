@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "rpc/endpoint_factory.h"
+#include "runtime/linux_runtime.h"
 
 namespace fedpool::cli {
 
@@ -12,7 +13,7 @@ Status require_join_addresses(const Arguments& arguments);
 Result<rpc::EndpointOptions> load_endpoint_options(const Arguments& arguments);
 // Applies each change of the file to `secret` and its copies. Also reviews the links of `endpoint`, unless it is
 // nullptr.
-Task<> follow_secret_file(Runtime& runtime, std::string path, rpc::ClusterSecret secret, rpc::Endpoint* endpoint);
+Task<> follow_secret_file(LinuxRuntime& runtime, std::string path, rpc::ClusterSecret secret, rpc::Endpoint* endpoint);
 
 // Returns --busy-poll, which servers and gateways share.
 Parameter make_busy_poll_parameter(std::string default_value);

@@ -46,14 +46,23 @@ Status make_directory(const std::filesystem::path& path) {
   return absl::ErrnoToStatus(error.value(), "cannot create directory " + path.string());
 }
 
-Status grant_group_access(const std::string& path, const std::string& group_name) {
+Result<Group> find_group(const std::string& group_name) {
   group storage{};
   group* entry = nullptr;
   std::string strings(kMiB, '\0');
   getgrnam_r(group_name.c_str(), &storage, strings.data(), strings.size(), &entry);
   if (entry == nullptr) return absl::InvalidArgumentError("the group '" + group_name + "' does not exist");
-  if (chown(path.c_str(), static_cast<uid_t>(-1), entry->gr_gid) != 0 || chmod(path.c_str(), 0660) != 0) {
-    return absl::ErrnoToStatus(errno, "cannot give " + path + " to the group '" + group_name + "'");
+  return Group{group_name, entry->gr_gid};
+}
+
+Status grant_group_access(const std::string& path, const std::string& group_name) {
+  const Result<Group> group = find_group(group_name);
+  return group.ok() ? grant_group_access(path, *group) : group.status();
+}
+
+Status grant_group_access(const std::string& path, const Group& group) {
+  if (chown(path.c_str(), static_cast<uid_t>(-1), group.id) != 0 || chmod(path.c_str(), 0660) != 0) {
+    return absl::ErrnoToStatus(errno, "cannot give " + path + " to the group '" + group.name + "'");
   }
   return absl::OkStatus();
 }

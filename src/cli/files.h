@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <string>
 
@@ -14,7 +16,15 @@ Status replace_file(const std::filesystem::path& path, std::string_view contents
 // Also creates the parents. Succeeds if the directory exists.
 Status make_directory(const std::filesystem::path& path);
 
-// Gives the file at `path` the group `group_name` and mode 0660.
+struct Group {
+  std::string name;
+  gid_t id = 0;
+};
+
+// May block on a directory service.
+Result<Group> find_group(const std::string& group_name);
+// Both give the file at `path` that group and mode 0660.
+Status grant_group_access(const std::string& path, const Group& group);
 Status grant_group_access(const std::string& path, const std::string& group_name);
 
 }  // namespace fedpool::cli

@@ -1,3 +1,6 @@
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <future>
 #include <list>
@@ -33,6 +36,8 @@ using Mailbox = ThreadMailbox<std::variant<nbd::TransferredConnection, vhost::So
 
 constexpr Duration kShutdownTimeout = 5s;
 constexpr unsigned kMaxDefaultThreadCount = 16;
+// Three quarters of an address space of 47 bits.
+constexpr uint64_t kMappedGuestBytes = uint64_t{3} << 45;
 
 Task<Status> serve_http(Session session, const traffic::GatewayStages& stages) {
   membership::FleetClient fleet(session.runtime, session.endpoint, session.arguments.get_items("--join"));
@@ -96,12 +101,25 @@ rpc::PeerIdentity make_gateway_identity(const Arguments& arguments) {
   return {.name = arguments.get_text("--name"), .is_gateway = true};
 }
 
+// A quarter of the process's limit stays for its links, listeners and key programs. Each connection can also hold input
+// beyond --memory-limit, which the bound by the host's memory keeps to less than half of that memory.
+uint64_t get_client_descriptor_count() {
+  constexpr uint64_t kHostBytesPerDescriptor = 2 * kMiB;
+  constexpr uint64_t kMinCountByMemory = 8192;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const uint64_t host_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  return std::min(limit.rlim_cur / 4 * 3, std::max(kMinCountByMemory, host_bytes / kHostBytesPerDescriptor));
+}
+
 // With the known servers, all that the threads share. Otherwise each is a gateway of its own to the cluster.
 struct PoolLimits {
   traffic::BudgetRegistry budgets;
   traffic::GatewayStages stages;
   SharedRegistry<std::string, nbd::Usage> usage_by_pool;
   std::shared_ptr<nbd::Usage> gateway_usage = std::make_shared<nbd::Usage>();
+  PoolQuota descriptor_quota{get_client_descriptor_count()};
+  PoolQuota mapping_quota{kMappedGuestBytes};
   uint64_t persistent_id = 0;
   std::shared_ptr<nbd::ShortNameTable> short_names;
 };
@@ -112,6 +130,8 @@ nbd::ServerOptions make_server_options(const Arguments& arguments, const PoolLim
   return {.memory_limit_bytes = arguments.get_number("--memory-limit"),
           .gateway_usage = limits.gateway_usage,
           .usage_by_pool = limits.usage_by_pool,
+          .descriptor_quota = limits.descriptor_quota,
+          .mapping_quota = limits.mapping_quota,
           .serial_poll_duration = arguments.get_duration("--serial-poll"),
           .route_export = std::move(route_export),
           .short_names = limits.short_names,

@@ -12,6 +12,7 @@
 #include <csignal>
 #include <mutex>
 
+#include "base/export_name.h"
 #include "base/file_descriptor.h"
 #include "base/names.h"
 #include "runtime/linux/blocking_call.h"
@@ -21,8 +22,6 @@ namespace fedpool::cli {
 namespace {
 
 constexpr Duration kProgramTimeout = 10s;
-// Bounds the threads that wait for a hung file system.
-constexpr int64_t kMaxThreadCount = 256;
 constexpr Duration kThreadPollInterval = 20ms;
 constexpr size_t kMinSecretLength = 32;
 constexpr size_t kMaxOutputBytes = 64 * kMiB;
@@ -113,15 +112,18 @@ std::unique_ptr<KeyProgram> KeyProgram::create(LinuxRuntime& runtime, const Argu
 }
 
 Task<Result<std::string>> KeyProgram::run_program(std::vector<std::string> words) {
+  const auto volume = parse_unique_volume_id(words.back());
+  const std::string pool_key = volume ? std::to_string(to_number(volume->first)) : "";
   words.insert(words.begin(), program_);
   const auto make_error = [&](const std::string& cause) {
     return absl::UnavailableError(fmt::format("the key command `{}` has failed: {}", fmt::join(words, " "), cause));
   };
   const auto run_on_free_thread = [&]() -> Task<Result<std::string>> {
-    while (thread_token_.use_count() > kMaxThreadCount) co_await sleep_for(runtime_, kThreadPollInterval);
+    PoolQuota::Charge charge = thread_quota_.try_charge(pool_key, 1);
+    for (; !charge; charge = thread_quota_.try_charge(pool_key, 1)) co_await sleep_for(runtime_, kThreadPollInterval);
     const auto run = std::make_shared<ProgramRun>();
     const absl::Cleanup kill_program = [&] { run->kill_program(); };
-    std::function<Status()> function = [run, words, token = thread_token_] { return run->run_until_exit(words); };
+    std::function<Status()> function = [run, words, charge] { return run->run_until_exit(words); };
     const Status status = co_await run_on_thread(runtime_, std::move(function));
     if (!status.ok()) co_return make_error(get_message(status));
     co_return run->read_output();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/pool_quota.h"
 #include "cli/command.h"
 #include "encryption/key_service.h"
 #include "runtime/linux_runtime.h"
@@ -21,13 +22,15 @@ class KeyProgram final : public encryption::KeyService {
   Task<Result<std::vector<std::string>>> list_key_ids() override;
 
  private:
+  static constexpr uint64_t kMaxThreadCount = 256;
+
   // Returns the standard output without surrounding white space.
   Task<Result<std::string>> run_program(std::vector<std::string> words);
 
   LinuxRuntime& runtime_;
   std::string program_;
-  // Each thread of a call holds a reference, also after a timeout.
-  std::shared_ptr<int> thread_token_ = std::make_shared<int>();
+  // Bounds the threads that wait for a hung file system or key service. Each keeps its charge after a timeout.
+  PoolQuota thread_quota_{kMaxThreadCount};
 };
 
 Parameter make_key_command_parameter(bool is_required);

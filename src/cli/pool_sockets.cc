@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "base/log.h"
-#include "cli/files.h"
 #include "runtime/linux/socket_network.h"
 
 namespace fedpool::cli {
@@ -62,28 +61,35 @@ Task<> PoolSockets::update_sockets(std::vector<proto::PoolRef> pools) {
     }
     Socket& socket = sockets_.try_emplace(name, pool_id).first->second;
     if (socket.listener) continue;
-    const std::string failure = get_message(listen(name, socket));
+    const Result<std::optional<Group>> group = co_await find_socket_group(name);
+    const std::string failure = get_message(group.ok() ? listen(name, *group, socket) : group.status());
     if (std::exchange(socket.failure, failure) != failure && !failure.empty())
       log_warning("pool {} has no socket: {}", name, failure);
     co_await sleep_for(runtime_, 1us);  // Requests run between the sockets of many pools.
   }
 }
 
-Status PoolSockets::listen(const std::string& pool_name, Socket& socket) {
+Task<Result<std::optional<Group>>> PoolSockets::find_socket_group(std::string pool_name) {
+  const bool has_prefix = arguments_.contains("--pool-group-prefix");
+  if (!has_prefix && !arguments_.contains("--nbd-socket-group")) co_return std::optional<Group>();
+  const std::string group_name =
+      has_prefix ? arguments_.get_text("--pool-group-prefix") + pool_name : arguments_.get_text("--nbd-socket-group");
+  const auto group = std::make_shared<Result<Group>>();
+  const std::function<Status()> look_up = [group, group_name] { return (*group = find_group(group_name)).status(); };
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await group_lookups_.run_function(look_up));
+  co_return std::optional(**group);
+}
+
+Status PoolSockets::listen(const std::string& pool_name, const std::optional<Group>& group, Socket& socket) {
   const std::string path = std::filesystem::path(arguments_.get_text("--nbd-socket-dir")) / (pool_name + ".sock");
   // listen() would wait for the exit of a predecessor, on the thread that serves I/O. The next poll repeats this.
-  if (!free_unix_socket_path(path) || !free_unix_socket_path(path + "~"))
-    return absl::ErrnoToStatus(EADDRINUSE, "cannot listen on unix:" + path);
+  FEDPOOL_RETURN_IF_ERROR(free_unix_socket_path(path));
   auto listener = runtime_.get_network().listen(
       "unix:" + path, [this, pool = nbd::PermittedPool{pool_name, socket.pool_id}](std::unique_ptr<Stream> stream) {
         server_.add_pool_connection(std::move(stream), pool);
       });
   FEDPOOL_RETURN_IF_ERROR(listener.status());
-  if (arguments_.contains("--pool-group-prefix")) {
-    FEDPOOL_RETURN_IF_ERROR(grant_group_access(path, arguments_.get_text("--pool-group-prefix") + pool_name));
-  } else if (arguments_.contains("--nbd-socket-group")) {
-    FEDPOOL_RETURN_IF_ERROR(grant_group_access(path, arguments_.get_text("--nbd-socket-group")));
-  }
+  if (group) FEDPOOL_RETURN_IF_ERROR(grant_group_access(path, *group));
   socket.listener = *std::move(listener);
   return absl::OkStatus();
 }

@@ -3,8 +3,10 @@
 #include <map>
 
 #include "cli/command.h"
+#include "cli/files.h"
 #include "directory/directory_client.h"
 #include "nbd/server.h"
+#include "runtime/linux/blocking_call.h"
 
 namespace fedpool::cli {
 
@@ -13,7 +15,8 @@ namespace fedpool::cli {
 class PoolSockets {
  public:
   // The arguments must outlive the sockets.
-  PoolSockets(Runtime& runtime, const Arguments& arguments, directory::DirectoryClient& directory, nbd::Server& server)
+  PoolSockets(LinuxRuntime& runtime, const Arguments& arguments, directory::DirectoryClient& directory,
+              nbd::Server& server)
       : runtime_(runtime), arguments_(arguments), directory_(directory), server_(server) {}
 
   // Creates the directory. The sockets follow the cluster's pools from then on.
@@ -28,13 +31,16 @@ class PoolSockets {
 
   Task<> poll_pools();
   Task<> update_sockets(std::vector<proto::PoolRef> pools);
-  Status listen(const std::string& pool_name, Socket& socket);
+  // Returns nullopt if the socket is for the gateway's user only.
+  Task<Result<std::optional<Group>>> find_socket_group(std::string pool_name);
+  Status listen(const std::string& pool_name, const std::optional<Group>& group, Socket& socket);
 
-  Runtime& runtime_;
+  LinuxRuntime& runtime_;
   const Arguments& arguments_;
   directory::DirectoryClient& directory_;
   nbd::Server& server_;
   std::map<std::string, Socket> sockets_;  // By pool name.
+  BlockingThread group_lookups_{runtime_};
   TaskScope tasks_;
 };
 

@@ -8,6 +8,7 @@
 #include "cli/files.h"
 #include "cli/peer_cache.h"
 #include "nbd/channel.h"
+#include "runtime/linux/socket_network.h"
 
 namespace fedpool::cli {
 namespace {
@@ -92,6 +93,12 @@ class VhostListeners {
     return absl::OkStatus();
   }
 
+  // listen() would wait for the exit of a predecessor, while no other guest can connect.
+  Status listen_if_free(Socket& socket) {
+    FEDPOOL_RETURN_IF_ERROR(free_unix_socket_path(socket.attachment->path));
+    return listen(socket);
+  }
+
   Task<> use_state_directory() {
     for (bool is_first = true; flock(lock_.get(), LOCK_EX | LOCK_NB) != 0; is_first = false) {
       if (is_first)
@@ -157,7 +164,7 @@ class VhostListeners {
         co_return absl::FailedPreconditionError(fmt::format("{} serves {}{}", requested.path, name.to_string(),
                                                             socket.is_stored ? "" : " by the gateway's --vhost-user"));
       }
-      if (is_attach && !has_other_id) co_return socket.listener ? absl::OkStatus() : listen(socket);
+      if (is_attach && !has_other_id) co_return socket.listener ? absl::OkStatus() : listen_if_free(socket);
       socket.is_stored = false;
       const Status status = store_attachments();
       socket.is_stored = true;
@@ -171,7 +178,7 @@ class VhostListeners {
     }
     Status status;
     if (is_attach) {
-      status = listen(add_socket(requested, /*is_stored=*/true));
+      status = listen_if_free(add_socket(requested, /*is_stored=*/true));
       if (status.ok()) status = store_attachments();
       if (!status.ok()) sockets_.erase(requested.path);
     }

@@ -69,8 +69,8 @@ Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream,
       socket_pool_(std::move(socket_pool)),
       channel_(context.runtime),
       destroy_timer_(context.runtime, std::move(destroy)) {
-  if (requires_tls) {
-    peer_host_ = parse_peer_host(*stream);
+  if (requires_tls || (socket_pool_ && !try_charge_descriptor(socket_pool_->name))) {
+    peer_host_ = requires_tls ? parse_peer_host(*stream) : "unix:" + socket_pool_->name;
     context_.unauthenticated.push_back(*this);
   }
   channel_.attach_stream(std::move(stream));
@@ -81,6 +81,7 @@ Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream,
 Connection::Connection(ListenerContext& context, std::unique_ptr<Stream> stream, TransferredConnection transferred,
                        std::function<void()> destroy)
     : context_(context),
+      descriptor_charge_(std::move(transferred.descriptor_charge)),
       channel_(context.runtime),
       credential_(std::move(transferred.credential)),
       destroy_timer_(context.runtime, std::move(destroy)) {
@@ -177,15 +178,35 @@ Task<> Connection::transfer_connection(Attachment attachment, TransferFunction t
   pool_.reset();
   std::string input(to_text(channel_.get_input().take_bytes(channel_.get_input().size())));
   DetachedStream stream = channel_.detach_stream()->detach_connection();
-  if (stream) transfer({std::move(stream), std::move(input), std::move(attachment), credential_});
+  if (stream) transfer({std::move(stream), std::move(input), std::move(attachment), credential_, descriptor_charge_});
+}
+
+bool Connection::try_charge_descriptor(const std::string& pool_name) {
+  if (charged_pool_name_ == pool_name) return true;
+  PoolQuota::Charge charge = context_.options.descriptor_quota.try_charge(pool_name, 1);
+  if (!charge) return false;
+  descriptor_charge_ = std::move(charge);
+  charged_pool_name_ = pool_name;
+  unlink();
+  return true;
+}
+
+// The refusal comes this late because clients report only the error of the option that selects the export.
+Status Connection::admit_client(Attachment& attachment, bool has_short_name) {
+  if (const std::string& pool_name = attachment.name.pool_name; !try_charge_descriptor(pool_name)) {
+    const Status refusal = absl::ResourceExhaustedError(
+        fmt::format("pool '{}' has its share of this gateway's file descriptors; close some connections", pool_name));
+    if (context_.refusal_log.try_acquire(context_.runtime.get_time()))
+      log_warning("refused an NBD client: {}", get_message(refusal));
+    return refusal;
+  }
+  attachment.client_name = identify_client(channel_.get_stream());
+  return check_short_name(context_.options, attachment, has_short_name);
 }
 
 Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
   Negotiation negotiation(context_.runtime, channel_, context_.catalog,
-                          [this](Attachment& attachment, bool has_short_name) {
-                            attachment.client_name = identify_client(channel_.get_stream());
-                            return check_short_name(context_.options, attachment, has_short_name);
-                          });
+                          std::bind_front(&Connection::admit_client, this));
   if (!co_await negotiation.exchange_greeting()) co_return std::nullopt;
   if (!requires_tls) co_return co_await negotiation.negotiate_export(socket_pool_);
 
@@ -205,7 +226,7 @@ Task<std::optional<Attachment>> Connection::run_handshake(bool requires_tls) {
         fmt::format("pool '{}' has reached the limit of {} connections", pool->name, max_count));
     co_return std::nullopt;
   }
-  unlink();
+  try_charge_descriptor(pool->name);
   co_return co_await negotiation.negotiate_export(*pool);
 }
 

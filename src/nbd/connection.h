@@ -58,7 +58,7 @@ class Connection : public ListHook {
   void close_now();
   // Ends the connection once the requests that have started are answered.
   void close_when_idle();
-  // Empty unless the connection has negotiated here and requires TLS.
+  // Requires that the connection is in ListenerContext::unauthenticated.
   [[nodiscard]] const std::string& get_peer_host() const { return peer_host_; }
 
  private:
@@ -69,6 +69,9 @@ class Connection : public ListHook {
   Task<Result<std::shared_ptr<client::Volume>>> reopen_volume(const Attachment& attachment);
   Task<> transfer_connection(Attachment attachment, TransferFunction transfer);
   Task<std::optional<Attachment>> run_handshake(bool requires_tls);
+  // On success, the connection leaves ListenerContext::unauthenticated.
+  bool try_charge_descriptor(const std::string& pool_name);
+  Status admit_client(Attachment& attachment, bool has_short_name);
   // Returns the pool of the client's credential.
   Task<Result<PermittedPool>> authenticate_client();
   Task<> watch_credential(Credential credential);
@@ -94,6 +97,8 @@ class Connection : public ListHook {
   ListenerContext& context_;
   std::string peer_host_;
   std::optional<PermittedPool> socket_pool_;
+  std::string charged_pool_name_;
+  PoolQuota::Charge descriptor_charge_;
   Channel channel_;
   std::optional<Credential> credential_;
   std::optional<PoolReference> pool_;

@@ -8,6 +8,10 @@
 namespace fedpool::nbd {
 namespace {
 
+// The counts of evicted handshakes start anew after this time, or beyond this many hosts.
+constexpr Duration kEvictionCountLifetime = 1min;
+constexpr size_t kMaxEvictedHostCount = 65536;
+
 class ListeningServer final : public Server {
  public:
   ListeningServer(Runtime& runtime, client::VolumeCatalog& catalog, const ServerOptions& options)
@@ -57,11 +61,24 @@ class ListeningServer final : public Server {
     if (context_.unauthenticated.size() > context_.options.max_unauthenticated_connections) evict_handshake();
   }
 
+  // A host's evicted connections count as its open ones do. Otherwise a flood from many hosts, each with one connection
+  // at a time, would look like as many clients.
   void evict_handshake() {
+    if (const TimePoint now = context_.runtime.get_time();
+        now >= eviction_reset_time_ || eviction_count_by_host_.size() >= kMaxEvictedHostCount) {
+      eviction_count_by_host_.clear();
+      eviction_reset_time_ = now + kEvictionCountLifetime;
+    }
     std::map<std::string_view, size_t> count_by_host;
     for (const Connection& connection : context_.unauthenticated) ++count_by_host[connection.get_peer_host()];
+    for (auto& [host, count] : count_by_host) {
+      if (const auto evicted = eviction_count_by_host_.find(host); evicted != eviction_count_by_host_.end())
+        count += evicted->second;
+    }
     const auto get_count = [&](const Connection& connection) { return count_by_host[connection.get_peer_host()]; };
-    std::ranges::max_element(context_.unauthenticated, {}, get_count)->close_now();
+    Connection& victim = *std::ranges::max_element(context_.unauthenticated, {}, get_count);
+    ++eviction_count_by_host_[victim.get_peer_host()];
+    victim.close_now();
   }
 
   void erase_connection(uint64_t number) {
@@ -72,6 +89,8 @@ class ListeningServer final : public Server {
   ListenerContext context_;
   Condition connection_closed_;
   uint64_t accepted_count_ = 0;
+  std::map<std::string, size_t, std::less<>> eviction_count_by_host_;
+  TimePoint eviction_reset_time_ = TimePoint::min();
   std::map<uint64_t, Connection> connections_;
   std::vector<std::unique_ptr<Listener>> listeners_;
 };

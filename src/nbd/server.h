@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/pool_quota.h"
 #include "base/shared_registry.h"
 #include "client/volume.h"
 #include "nbd/memory_account.h"
@@ -19,12 +20,16 @@ struct ServerOptions {
   std::shared_ptr<Usage> gateway_usage = std::make_shared<Usage>();
   // Per connection. Beyond it, the connection stops reading.
   size_t max_in_flight_requests = 16384;
-  // Beyond it, a new TCP connection replaces the oldest unauthenticated one of the host that has the most.
+  // For the connections that are charged to no pool: those over TCP before their authentication, and those of a pool
+  // without a free descriptor. Beyond it, a new one replaces the oldest of the host that has had the most of late.
   size_t max_unauthenticated_connections = 256;
   // Per pool, over TLS. Further connections are refused.
   size_t max_connections_per_pool = 256;
   // The limits per pool apply to the total of all servers that have a copy of this registry.
   SharedRegistry<std::string, Usage> usage_by_pool;
+  // The file descriptors of NBD and vhost-user connections, and the bytes that the latter map. By pool name.
+  PoolQuota descriptor_quota;
+  PoolQuota mapping_quota;
   // How often the credential of a TLS connection is checked for revocation.
   Duration credential_check_interval = 2s;
   // While a connection sends one request at a time, at intervals below half of this, the event loop polls for this long

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/pool_quota.h"
 #include "nbd/negotiation.h"
 
 namespace fedpool::nbd {
@@ -15,6 +16,7 @@ struct TransferredConnection {
   std::string unread_input;
   Attachment attachment;                 // Its volume is null.
   std::optional<Credential> credential;  // Set for a TLS connection.
+  PoolQuota::Charge descriptor_charge;
 };
 
 using TransferFunction = std::function<void(TransferredConnection)>;

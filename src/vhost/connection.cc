@@ -20,6 +20,9 @@ constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolShared
                                        kProtocolBackendChannel | kProtocolConfig | kProtocolInflightRegion;
 // Covers guest addresses of 47 bits.
 constexpr uint64_t kMaxLogBytes = 4 * kGiB;
+// The socket, the backend channel, and those of one message.
+constexpr size_t kDescriptorsPerSocket = 2 + kMaxRegionCount;
+constexpr size_t kDescriptorsPerQueue = 3;
 
 Status make_message_error(const Message& message) {
   return absl::InvalidArgumentError(
@@ -39,6 +42,15 @@ void signal_event(const FileDescriptor& event) {
   signaler.signal_event(event);
 }
 
+Status replace_charge(PoolQuota::Charge& charge, const PoolQuota& quota, const std::string& pool_name, uint64_t amount,
+                      std::string_view resource_name) {
+  charge.reset();
+  charge = quota.try_charge(pool_name, amount);
+  if (charge) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("pool '{}' has its share of this gateway's {}", pool_name, resource_name));
+}
+
 // The front ends of a gateway share its address space, which a sparse file could exhaust.
 uint64_t get_max_memory_bytes() {
   struct sysinfo system{};
@@ -50,6 +62,8 @@ uint64_t get_max_memory_bytes() {
 
 Connection::Connection(const DeviceContext& context, SocketEvent event, std::function<void(Status)> destroy)
     : loop_(dynamic_cast<EventLoop&>(context.runtime)),
+      options_(context.options),
+      pool_name_(event.attachment->name.pool_name),
       socket_(std::move(event.connection)),
       path_(event.attachment->path),
       keeper_(std::move(event.keeper)),
@@ -90,7 +104,17 @@ void Connection::handle_size_check() {
   }
 }
 
+Status Connection::charge_descriptors(PoolQuota::Charge& charge, size_t count) const {
+  return replace_charge(charge, options_.descriptor_quota, pool_name_, count, "file descriptors");
+}
+
+Status Connection::charge_mapping(PoolQuota::Charge& charge, uint64_t size_bytes) const {
+  return replace_charge(charge, options_.mapping_quota, pool_name_, size_bytes, "address space");
+}
+
 Task<> Connection::serve_messages() {
+  if (const Status status = charge_descriptors(socket_charge_, kDescriptorsPerSocket); !status.ok())
+    co_return device_.fail(status);
   while (!close_cause_) {
     Result<std::optional<Message>> message = reader_.receive_message(socket_.get());
     if (message.ok() && !message->has_value()) {
@@ -263,18 +287,20 @@ Status Connection::set_memory_table(const Message& message) {
   if (!header || header->region_count != message.descriptors.size()) return make_message_error(message);
   std::vector<std::unique_ptr<MappedFile>> files;
   std::vector<MemoryRegion> regions;
-  uint64_t free_bytes = get_max_memory_bytes();
+  const uint64_t max_bytes = get_max_memory_bytes();
+  uint64_t free_bytes = max_bytes;
   for (size_t index = 0; index < header->region_count; ++index) {
     const auto region = message.get_value<RegionDescription>(sizeof(*header) + index * sizeof(RegionDescription));
     if (!region || region->size_bytes > UINT64_MAX - region->guest_address) return make_message_error(message);
     if (region->size_bytes > std::exchange(free_bytes, free_bytes - region->size_bytes))
-      return absl::InvalidArgumentError(fmt::format("the guest's memory exceeds {} bytes", get_max_memory_bytes()));
+      return absl::InvalidArgumentError(fmt::format("the guest's memory exceeds {} bytes", max_bytes));
     auto file =
         MappedFile::create(message.descriptors[index].get(), {region->size_bytes, region->file_offset}, memory_);
     FEDPOOL_RETURN_IF_ERROR(file.status());
     regions.push_back(
         {region->guest_address, region->front_end_address, files.emplace_back(*std::move(file))->get_bytes()});
   }
+  FEDPOOL_RETURN_IF_ERROR(charge_mapping(region_charge_, max_bytes - free_bytes));
   memory_.set_regions(std::move(regions));
   region_files_ = std::move(files);
   return absl::OkStatus();
@@ -283,6 +309,7 @@ Status Connection::set_memory_table(const Message& message) {
 Status Connection::set_dirty_log(const Message& message) {
   const std::optional range = message.get_value<FileRange>();
   if (!range || range->size_bytes > kMaxLogBytes || message.descriptors.size() != 1) return make_message_error(message);
+  FEDPOOL_RETURN_IF_ERROR(charge_mapping(log_charge_, range->size_bytes));
   Result<std::unique_ptr<MappedFile>> file = MappedFile::create(message.descriptors.front().get(), *range, memory_);
   FEDPOOL_RETURN_IF_ERROR(file.status());
   log_file_ = *std::move(file);
@@ -326,6 +353,7 @@ Status Connection::set_ring_event(Message& message) {
   if (has_event && !prepare_event(event)) return absl::InvalidArgumentError("the descriptor of a ring is no eventfd");
   const uint32_t index = *value % kMaxQueueCount;
   QueueSettings& queue = queues_[index];
+  if (!queue.event_charge) FEDPOOL_RETURN_IF_ERROR(charge_descriptors(queue.event_charge, kDescriptorsPerQueue));
   if (is_kick) {
     queue.kick_watch.reset();
     queue.kick_event = std::move(event);

@@ -26,6 +26,7 @@ class Connection final : private DeviceTransport {
     uint16_t base_index = 0;
     std::optional<RingAddresses> addresses;
     bool is_enabled = false;
+    PoolQuota::Charge event_charge;  // For the next three, from the first of them on.
     FileDescriptor kick_event;
     FileDescriptor call_event;
     FileDescriptor error_event;
@@ -55,10 +56,18 @@ class Connection final : private DeviceTransport {
   Status set_ring_state(const Message& message);
   Status set_ring_addresses(const Message& message);
   Status set_ring_event(Message& message);
+  // Both replace `charge` with a new one to the volume's pool. After a failure, the connection must close.
+  Status charge_descriptors(PoolQuota::Charge& charge, size_t count) const;
+  Status charge_mapping(PoolQuota::Charge& charge, uint64_t size_bytes) const;
   // Starts, remaps, enables or disables each queue as its settings require.
   Status update_queues();
 
   EventLoop& loop_;
+  const nbd::ServerOptions& options_;
+  std::string pool_name_;
+  PoolQuota::Charge socket_charge_;
+  PoolQuota::Charge region_charge_;
+  PoolQuota::Charge log_charge_;
   FileDescriptor socket_;  // It closes after the device has stopped.
   std::string path_;
   std::shared_ptr<SocketKeeper> keeper_;

@@ -1,7 +1,8 @@
-"""Processes that start with closed standard streams, or whose key program hangs."""
+"""Processes that start with closed standard streams, or whose key program or files hang."""
 
 import fcntl
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -12,6 +13,7 @@ import pytest
 
 from harness.blocks import fill_range
 from harness.fleet import Fleet
+from harness.nbd_clients import start_nbd_handshake
 from harness.waiting import wait_until
 
 
@@ -61,13 +63,18 @@ def try_take_lease(descriptor: int) -> bool:
         return False
 
 
+def take_lease(path: Path, stack: ExitStack) -> int:
+    """Return the descriptor. The lease blocks each open() of the file, and signals its holder."""
+    stack.callback(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
+    descriptor = stack.enter_context(path.open()).fileno()
+    wait_until(lambda: try_take_lease(descriptor), "the lease")
+    return descriptor
+
+
 def test_key_program_that_cannot_be_opened_delays_no_other_volume(loopback_fleet: Fleet, key_program: Path) -> None:
     handle = loopback_fleet.connect_volume(loopback_fleet.create_volume("plain", "1MiB", iops=300))
     with ExitStack() as stack:
-        # The lease blocks each open() of the file, and signals its holder.
-        stack.callback(signal.signal, signal.SIGIO, signal.signal(signal.SIGIO, signal.SIG_IGN))
-        file = stack.enter_context(key_program.open())
-        wait_until(lambda: try_take_lease(file.fileno()), "the lease")
+        take_lease(key_program, stack)
         start_time = time.monotonic()
         client = start_attachment(loopback_fleet, stack)
         while client.poll() is None:
@@ -75,6 +82,54 @@ def test_key_program_that_cannot_be_opened_delays_no_other_volume(loopback_fleet
         # The kernel breaks the lease only after 45 s.
         assert time.monotonic() < start_time + 40
         assert "no exit within 10 s" in client.communicate()[1]
+
+
+@pytest.mark.parametrize("file_name", ["secret", "group"])
+def test_file_that_cannot_be_opened_delays_no_volume(loopback_fleet: Fleet, file_name: str) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(rack_count=3)
+    export_name = fleet.create_volume("db", "1MiB", iops=300)
+    directory = fleet.directory / "own"
+    directory.mkdir()
+    shutil.copy(fleet.secret_file, directory / "secret")
+    (directory / "group").touch()
+    # The gateway looks the missing group up in each poll.
+    node = fleet.define_gateway(
+        "host", secret_file=directory / "secret", nbd_socket_dir=directory, pool_group_prefix="missing-", threads=1
+    )
+    script = f'mount --bind {directory}/group /etc/group && exec "$@"'
+    node.command_prefix = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+    fleet.start_processes("host")
+    handle = fleet.connect_volume(export_name, "host")
+    with ExitStack() as stack:
+        descriptor = take_lease(directory / file_name, stack)
+        wait_until(lambda: fcntl.fcntl(descriptor, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "a blocked open()")
+        start_time = time.monotonic()
+        fill_range(handle, 1)
+        assert time.monotonic() < start_time + 20
+
+
+def test_pool_with_hung_key_programs_leaves_threads_to_the_others(loopback_fleet: Fleet, key_program: Path) -> None:
+    fleet = loopback_fleet
+    names = [f"secret/v{index}" for index in range(256)]
+    for name in names:
+        fleet.cli.run("volume", "create", name, "--size=4KiB")
+    fleet.cli.run("pool", "create", "other", "--capacity=8MiB", "--iops=100", "--p99=5s", "--encrypt")
+    fleet.cli.run("volume", "create", "other/disk", "--size=1MiB")
+    calls_path = Path(f"{key_program}.calls")
+    calls_path.touch()
+
+    def get_call_count() -> int:
+        return len(calls_path.read_text().split())
+
+    with ExitStack() as stack:
+        for name in names:
+            start_nbd_handshake(stack, fleet.get_socket_path(), name)
+        wait_until(lambda: get_call_count() >= 128, "the calls of the first pool")
+        time.sleep(1)
+        assert get_call_count() == 128
+        start_nbd_handshake(stack, fleet.get_socket_path(), "other/disk")
+        wait_until(lambda: get_call_count() > 128, "the call of the other pool", timeout_s=5)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="another user requires root")

@@ -1,15 +1,23 @@
-"""One pool takes neither a gateway's HTTP connections nor its thread, and gains nothing by new volumes."""
+"""One pool takes none of a gateway's shared resources from the others, and gains nothing by new volumes."""
 
 import grp
 import os
 import stat
+import struct
 import time
 from contextlib import ExitStack, closing
+from pathlib import Path
 
-from harness.blocks import MIB
+import nbd
+import pytest
+
+from harness.blocks import MIB, fill_range
 from harness.endpoints import HttpClient, add_http_gateway
 from harness.fleet import Fleet
+from harness.load import make_nbd_uri
+from harness.nbd_clients import connect_libnbd, start_nbd_handshake
 from harness.waiting import wait_for_listener, wait_until
+from vhost_front_end import FrontEnd, Message
 
 
 def test_busy_token_leaves_http_connections_to_the_others(loopback_fleet: Fleet) -> None:
@@ -27,6 +35,89 @@ def test_busy_token_leaves_http_connections_to_the_others(loopback_fleet: Fleet)
                 response = connection.getresponse()
                 assert (response.status, b"too many requests" in response.read()) == (503, True)
         assert operator.send_request("GET", "unknown")[0] == 404
+
+
+def start_gateway_of_two_pools(fleet: Fleet) -> Path:
+    """Return the directory with the sockets POOL.sock and POOL.vhost of a gateway that has 1,024 descriptors."""
+    fleet.start_cluster(3)
+    directory = fleet.directory / "pools"
+    node = fleet.define_gateway("host", nbd_socket_dir=directory, state_dir=fleet.directory / "state", threads=2)
+    node.command_prefix = ["prlimit", "--nofile=1024"]
+    fleet.start_processes("host")
+    for name in ("busy", "quiet"):
+        attach_socket(fleet, fleet.create_volume(name, "1MiB", iops=100), directory / f"{name}.vhost")
+        wait_for_listener(directory / f"{name}.sock")
+    return directory
+
+
+def attach_socket(fleet: Fleet, export_name: str, path: Path) -> None:
+    fleet.cli.run("volume", "attach", export_name, f"--vhost-user={path}", f"--state-dir={fleet.directory / 'state'}")
+
+
+def check_pool_is_served(directory: Path, pool_name: str) -> None:
+    with connect_libnbd(make_nbd_uri(directory / f"{pool_name}.sock", f"{pool_name}/disk")) as handle:
+        fill_range(handle, 1)
+    with ExitStack() as stack:
+        guest = FrontEnd(stack)
+        guest.start_device(directory / f"{pool_name}.vhost")
+        guest.write_bytes(0, bytes(4096))
+
+
+@pytest.mark.parametrize("socket_name", ["pools/busy.sock", "host.sock"])
+def test_nbd_connections_of_one_pool_leave_descriptors_to_the_others(loopback_fleet: Fleet, socket_name: str) -> None:
+    directory = start_gateway_of_two_pools(loopback_fleet)
+    uri = make_nbd_uri(loopback_fleet.directory / socket_name, "busy/disk")
+    with ExitStack() as stack:
+        handles = [stack.enter_context(connect_libnbd(uri)) for _ in range(384)]
+        with pytest.raises(nbd.Error, match="policy"):
+            stack.enter_context(connect_libnbd(uri))
+        assert "pool 'busy' has its share of this gateway's file descriptors" in loopback_fleet.read_log("host")
+        # These stay open after their refusal.
+        for _ in range(700):
+            start_nbd_handshake(stack, directory / "busy.sock", "busy/disk")
+        check_pool_is_served(directory, "quiet")
+        fill_range(handles[0], 1)
+    assert "Too many open files" not in loopback_fleet.read_log("host")
+    check_pool_is_served(directory, "busy")
+
+
+def test_guests_of_one_pool_leave_descriptors_to_the_others(loopback_fleet: Fleet) -> None:
+    directory = start_gateway_of_two_pools(loopback_fleet)
+    with ExitStack() as stack:
+        guest = FrontEnd(stack)
+        guest.connect(directory / "busy.vhost")
+        with pytest.raises(ConnectionError):
+            for index in range(256):
+                guest.send_message(Message.SET_VRING_CALL, struct.pack("Q", index), [guest.error_event])
+                guest.call_device(Message.GET_FEATURES)
+        assert index == (384 - 10) // 3
+    check_pool_is_served(directory, "busy")
+
+
+def test_guests_of_one_pool_leave_address_space_to_the_others(loopback_fleet: Fleet) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(3)
+    fleet.add_gateway("host", state_dir=fleet.directory / "state")
+    for name in ("busy", "quiet"):
+        fleet.create_volume(name, "1MiB", iops=100)
+    for index in range(25):
+        attach_socket(fleet, "busy/disk", fleet.directory / f"busy-{index}")
+    attach_socket(fleet, "quiet/disk", fleet.directory / "quiet")
+    size_bytes = 256 << 30
+    with ExitStack() as stack:
+
+        def map_guest_memory(socket_name: str) -> None:
+            guest = FrontEnd(stack)
+            guest.connect(fleet.directory / socket_name)
+            table = struct.pack("II4Q", 1, 0, 0, size_bytes, 0, 0)
+            guest.send_message(Message.SET_MEM_TABLE, table, [guest.create_file(size_bytes)])
+            guest.call_device(Message.GET_FEATURES)
+
+        for index in range((48 << 40) // size_bytes):
+            map_guest_memory(f"busy-{index // 8}")
+        with pytest.raises(ConnectionError):
+            map_guest_memory("busy-24")
+        map_guest_memory("quiet")
 
 
 def test_socket_path_in_use_does_not_stop_the_thread(loopback_fleet: Fleet) -> None:

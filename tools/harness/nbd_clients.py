@@ -1,10 +1,22 @@
 """Runs stock NBD clients."""
 
+import socket
+import struct
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import nbd
+
+
+def start_nbd_handshake(stack: ExitStack, socket_path: Path, export_name: str) -> None:
+    """Send NBD_OPT_GO, and keep the connection open until `stack` ends, without reading from it."""
+    connection = stack.enter_context(socket.socket(socket.AF_UNIX))
+    connection.connect(str(socket_path))
+    payload = struct.pack(">I", len(export_name)) + export_name.encode() + bytes(2)
+    with suppress(ConnectionError):
+        connection.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 7, len(payload)) + payload)
 
 
 def run_client(*arguments: object, expects_success: bool = True) -> str:

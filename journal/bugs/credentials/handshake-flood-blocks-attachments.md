@@ -16,3 +16,9 @@ others, looks like clients until it fails to authenticate, and still needs a fir
 from one address wait at that point than the gateway has descriptors for. Any one of them may be the client and all others the
 flood, so whichever the gateway closes or refuses, there is a history in which that was the client. A higher limit only raises
 the rate that a flood needs.
+
+**Follow-up.** A review showed that this does not cover 256 other addresses, which the gateway can tell from a client over
+time. An address's evicted connections of the last minute now count as its open ones do. A flood therefore needs the client's
+own address, or a new address for each connection (`TlsTest.FloodFromMoreHostsThanTheLimitDisplacesNoLaterClient`). Refusing an
+address above some rate was rejected: it would also refuse a host that attaches many volumes at once, and would let a slow flood
+exclude the clients that share its address.

@@ -1,8 +1,10 @@
 #include "runtime/linux/blocking_call.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <sys/eventfd.h>
 
 #include <condition_variable>
+#include <csignal>
 #include <future>
 #include <mutex>
 #include <queue>
@@ -66,6 +68,13 @@ Task<Status> BlockingThread::run_function(std::function<Status()> function) {
 Status BlockingThread::start_thread() {
   auto queue = std::make_shared<Queue>();
   if (!queue->completion_event.is_open()) return absl::ErrnoToStatus(errno, "cannot create an eventfd");
+  // The thread inherits this mask. It must not receive the signals that the process may wait for later.
+  sigset_t signals;
+  sigset_t previous_signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, &previous_signals);
+  const absl::Cleanup restore_mask = [&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); };
   try {
     std::thread([queue] { queue->run_operations(); }).detach();
   } catch (const std::system_error& error) {

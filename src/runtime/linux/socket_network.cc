@@ -180,11 +180,14 @@ class UdpSocket final : public DatagramSocket {
 
 }  // namespace
 
-bool free_unix_socket_path(const std::string& path) {
-  if (const Result<SocketAddresses> address = parse_numeric_address("unix:" + path); address.ok())
-    remove_stale_unix_socket(address->front());
-  struct stat attributes{};
-  return lstat(path.c_str(), &attributes) != 0;
+Status free_unix_socket_path(const std::string& path) {
+  for (const std::string& used_path : {path, path + "~"}) {
+    if (const Result<SocketAddresses> address = parse_numeric_address("unix:" + used_path); address.ok())
+      remove_stale_unix_socket(address->front());
+    if (struct stat attributes{}; lstat(used_path.c_str(), &attributes) == 0)
+      return absl::ErrnoToStatus(EADDRINUSE, "cannot listen on unix:" + path);
+  }
+  return absl::OkStatus();
 }
 
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address, AcceptHandler handler) {

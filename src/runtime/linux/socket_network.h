@@ -5,8 +5,8 @@
 
 namespace fedpool {
 
-// Removes a socket file without a listener. Returns whether `path` is then absent, so that listening does not block.
-bool free_unix_socket_path(const std::string& path);
+// Removes a socket file without a listener. Succeeds if listening on `path` then does not block.
+Status free_unix_socket_path(const std::string& path);
 
 // TCP, Unix and UDP sockets. Binding may block the thread, which is acceptable only at startup.
 class SocketNetwork final : public Network {

@@ -161,6 +161,36 @@ TEST_F(TlsTest, FloodDisplacesNoHandshakeOfAnotherHost) {
   EXPECT_OK(client.start_tls(kIdentity, kKey));
 }
 
+TEST_F(TlsTest, FloodFromMoreHostsThanTheLimitDisplacesNoLaterClient) {
+  options.max_unauthenticated_connections = 4;
+  std::vector<simulation::SimulatedProcess*> hosts(10);
+  for (size_t index = 0; index < hosts.size(); ++index)
+    hosts[index] = &simulation.add_process(fmt::format("host-{}", index));
+  const auto send_flood = [&] {
+    for (size_t index = 0; index < 2 * hosts.size(); ++index) {
+      simulation::SimulatedProcess& host = *hosts[index % hosts.size()];
+      clients.emplace_back(host).attach_stream(
+          simulation.run_task(host.get_network().connect(kTcpAddress, 1s)).value());
+    }
+  };
+  attach_client();
+  send_flood();
+  TestClient& client = connect_client(kTcpAddress);
+  send_flood();
+  ASSERT_FALSE(client.wait_for_close());
+  EXPECT_OK(client.start_tls(kIdentity, kKey));
+}
+
+TEST_F(TlsTest, AllConnectionsOfAPoolShareItsDescriptors) {
+  options.descriptor_quota = PoolQuota(4);
+  TestClient& first = attach_client();
+  EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyAck);
+  EXPECT_EQ(connect_client().run_option(encode_go("a/disk")).type, kReplyPolicy);
+  EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyPolicy);
+  first.stream.reset();
+  EXPECT_EQ(authenticate_client().run_option(encode_go("a/disk")).type, kReplyAck);
+}
+
 TEST_F(TlsTest, KeyOpensNoLaterPoolOfTheSameName) {
   TestClient& client = authenticate_client();
   volume.pool_id = PoolId{2};

@@ -89,6 +89,7 @@ Status PoolSockets::listen(const std::string& pool_name, const std::optional<Gro
         server_.add_pool_connection(std::move(stream), pool);
       });
   FEDPOOL_RETURN_IF_ERROR(listener.status());
+  refuse_passed_descriptors(**listener);
   if (group) FEDPOOL_RETURN_IF_ERROR(grant_group_access(path, *group));
   socket.listener = *std::move(listener);
   return absl::OkStatus();

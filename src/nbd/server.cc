@@ -4,6 +4,7 @@
 #include <map>
 
 #include "nbd/connection.h"
+#include "runtime/linux/socket_network.h"
 
 namespace fedpool::nbd {
 namespace {
@@ -23,6 +24,7 @@ class ListeningServer final : public Server {
         address,
         [this, requires_tls](std::unique_ptr<Stream> stream) { add_connection(std::move(stream), requires_tls); });
     FEDPOOL_RETURN_IF_ERROR(listener.status());
+    refuse_passed_descriptors(**listener);
     return listeners_.emplace_back(*std::move(listener))->get_address();
   }
 

@@ -2,17 +2,19 @@
 
 import grp
 import os
+import re
+import socket
 import stat
 import struct
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import nbd
 import pytest
 
 from harness.blocks import MIB, fill_range
-from harness.endpoints import HttpClient, add_http_gateway
+from harness.endpoints import HttpClient, add_http_gateway, add_tls_gateway
 from harness.fleet import Fleet
 from harness.load import make_nbd_uri
 from harness.nbd_clients import connect_libnbd, start_nbd_handshake
@@ -37,11 +39,13 @@ def test_busy_token_leaves_http_connections_to_the_others(loopback_fleet: Fleet)
         assert operator.send_request("GET", "unknown")[0] == 404
 
 
-def start_gateway_of_two_pools(fleet: Fleet) -> Path:
+def start_gateway_of_two_pools(fleet: Fleet, thread_count: int = 2) -> Path:
     """Return the directory with the sockets POOL.sock and POOL.vhost of a gateway that has 1,024 descriptors."""
     fleet.start_cluster(3)
     directory = fleet.directory / "pools"
-    node = fleet.define_gateway("host", nbd_socket_dir=directory, state_dir=fleet.directory / "state", threads=2)
+    node = fleet.define_gateway(
+        "host", nbd_socket_dir=directory, state_dir=fleet.directory / "state", threads=thread_count
+    )
     node.command_prefix = ["prlimit", "--nofile=1024"]
     fleet.start_processes("host")
     for name in ("busy", "quiet"):
@@ -118,6 +122,73 @@ def test_guests_of_one_pool_leave_address_space_to_the_others(loopback_fleet: Fl
         with pytest.raises(ConnectionError):
             map_guest_memory("busy-24")
         map_guest_memory("quiet")
+
+
+def make_lingering_socket(stack: ExitStack) -> socket.socket:
+    """Its last close waits for up to a minute, until `stack` ends."""
+    listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+    connection = socket.create_connection(listener.getsockname())
+    connection.setblocking(False)
+    with suppress(BlockingIOError):
+        while True:
+            connection.send(bytes(MIB))
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 60))
+    return connection
+
+
+@pytest.mark.parametrize("socket_name", ["pools/busy.sock", "host.sock", "pools/busy.vhost"])
+def test_passed_descriptor_does_not_stop_the_thread(loopback_fleet: Fleet, socket_name: str) -> None:
+    directory = start_gateway_of_two_pools(loopback_fleet, thread_count=1)
+    handle = loopback_fleet.connect_volume("quiet/disk", "host")
+    with ExitStack() as stack:
+        client = stack.enter_context(socket.socket(socket.AF_UNIX))
+        client.connect(str(loopback_fleet.directory / socket_name))
+        # The gateway then has the last reference.
+        loopback_fleet.pause_processes("host")
+        with make_lingering_socket(stack) as lingering:
+            try:
+                socket.send_fds(client, [bytes(12)], [lingering.fileno()])
+            except PermissionError:
+                lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes(8))
+        loopback_fleet.resume_processes("host")
+        time.sleep(1)
+        cookie = handle.aio_pread(nbd.Buffer(4096), 0)
+        handle.poll(15_000)
+        if handle.aio_in_flight() and (socket_name.endswith(".vhost") or get_kernel_version() < (6, 16)):
+            pytest.xfail("a known issue in README.md")
+        while handle.aio_in_flight():
+            assert handle.poll(15_000), "the read is not answered"
+        assert handle.aio_command_completed(cookie)
+    check_pool_is_served(directory, "busy")
+
+
+def get_kernel_version() -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+
+
+def test_handshake_flood_from_many_addresses_displaces_no_client(loopback_fleet: Fleet) -> None:
+    fleet = loopback_fleet
+    fleet.start_cluster(1)
+    gateway = add_tls_gateway(fleet, "tls")
+    with ExitStack() as stack:
+
+        def start_handshake(source_host: str) -> socket.socket:
+            connection = stack.enter_context(
+                socket.create_connection((gateway.host, gateway.port), 60, (source_host, 0))
+            )
+            connection.recv(18)
+            return connection
+
+        def send_flood() -> None:
+            for index in [*range(300)] * 2:
+                start_handshake(f"127.1.{index // 200}.{index % 200 + 1}")
+
+        send_flood()
+        client = start_handshake("127.0.0.1")
+        send_flood()
+        # NBD_OPT_STARTTLS.
+        client.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 5, 0))
+        assert len(client.recv(20)) == 20
 
 
 def test_socket_path_in_use_does_not_stop_the_thread(loopback_fleet: Fleet) -> None:

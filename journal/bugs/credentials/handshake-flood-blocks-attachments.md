@@ -19,6 +19,7 @@ the rate that a flood needs.
 
 **Follow-up.** A review showed that this does not cover 256 other addresses, which the gateway can tell from a client over
 time. An address's evicted connections of the last minute now count as its open ones do. A flood therefore needs the client's
-own address, or a new address for each connection (`TlsTest.FloodFromMoreHostsThanTheLimitDisplacesNoLaterClient`). Refusing an
+own address, or a new address for each connection (`TlsTest.FloodFromMoreHostsThanTheLimitDisplacesNoLaterClient`,
+`test_handshake_flood_from_many_addresses_displaces_no_client`). Refusing an
 address above some rate was rejected: it would also refuse a host that attaches many volumes at once, and would let a slow flood
 exclude the clients that share its address.

@@ -9,6 +9,5 @@
   refuses a path in use at once.
 - **Cost:** One more thread, with one wake-up per second, for each event loop that has links.
 - **Remains, by the code:** the creation of a pool's socket and the mapped table of short names use the file systems of
-  `--nbd-socket-dir` and `--state-dir` on an I/O thread. The last close of a descriptor that a local client has passed can
-  block too, such as a lingering socket.
+  `--nbd-socket-dir` and `--state-dir` on an I/O thread.
 - **Test:** `test_file_that_cannot_be_opened_delays_no_volume`.

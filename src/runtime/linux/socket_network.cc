@@ -18,6 +18,7 @@ constexpr Duration kAcceptRetryDelay = 500ms;
 // The number of attempts to connect to the addresses of one name doubles after each such delay (compare RFC 8305).
 constexpr Duration kConnectionAttemptDelay = 100ms;
 constexpr size_t kMaxDatagramCopyCount = 8;
+constexpr int kPassRightsOption = 83;  // SO_PASSRIGHTS, which the headers of older kernels lack.
 
 FileDescriptor open_socket(const SocketAddress& address, int type) {
   FileDescriptor result(socket(address.get_family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -117,6 +118,10 @@ class SocketListener final : public Listener {
 
   [[nodiscard]] Address get_address() const override { return address_.to_string(); }
 
+  void refuse_passed_descriptors() {
+    if (address_.get_family() == AF_UNIX) set_socket_option(socket_.get(), SOL_SOCKET, kPassRightsOption, 0);
+  }
+
  private:
   void accept_connection() {
     SocketAddress peer;
@@ -188,6 +193,10 @@ Status free_unix_socket_path(const std::string& path) {
       return absl::ErrnoToStatus(EADDRINUSE, "cannot listen on unix:" + path);
   }
   return absl::OkStatus();
+}
+
+void refuse_passed_descriptors(Listener& listener) {
+  if (auto* socket = dynamic_cast<SocketListener*>(&listener)) socket->refuse_passed_descriptors();
 }
 
 Result<std::unique_ptr<Listener>> SocketNetwork::listen(const Address& address, AcceptHandler handler) {

@@ -8,6 +8,10 @@ namespace fedpool {
 // Removes a socket file without a listener. Succeeds if listening on `path` then does not block.
 Status free_unix_socket_path(const std::string& path);
 
+// Keeps the later clients of a Unix socket from passing file descriptors. The thread that discards one can wait for as
+// long as its sender chooses, as with SO_LINGER. Does nothing before Linux 6.16, or for any other listener.
+void refuse_passed_descriptors(Listener& listener);
+
 // TCP, Unix and UDP sockets. Binding may block the thread, which is acceptable only at startup.
 class SocketNetwork final : public Network {
  public:

@@ -80,11 +80,13 @@ On real processes, with eight servers in four racks, two copies and a busy machi
 ## Costs
 
 - One synced write of 4 KiB per second on the system disk for each busy server, none for an idle one, and up to two at a start. We did not measure
-  an effect on requests on real processes. In simulation, a stalled system disk delays no write.
+  an effect on requests on real processes. In simulation, a stalled system disk delays no write. The effect was large, and the records are now
+  [synced in groups](host-record-group-sync.md).
 - A replica with an old disk now waits for an absent replica after a reboot too, because that one may have the only copy of a value that was read.
   0.4.1 served there, and could be wrong.
 - A clone of a whole host, with its name and record, is now admitted at a new address, where 0.4.1 suspended it. That is the price of serving after a
-  reboot at a new address: [the two look alike](bugs/disk_identity/voteless-standby-blocks-new-address.md).
+  reboot at a new address: [the two look alike](bugs/disk_identity/voteless-standby-blocks-new-address.md). 0.6.0
+  [reverses that](bugs/disk_identity/host-clone-admitted-at-another-address.md).
 
 ## What a restored host still does
 

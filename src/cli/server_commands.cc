@@ -189,10 +189,11 @@ CommandGroup make_server_commands() {
                        {.name = "--force", .help = "Start even if a pool would lose reads or writes"}},
         .run = run_in_session<set_maintenance>},
        {.name = "confirm",
-        .summary = "Assert that a server's disk was not restored from a copy",
-        .details = "After a reboot, a server cannot tell whether its disk is old, and its pools may wait for absent "
-                   "servers to prove it. This ends the wait and destroys nothing. It holds only for the running "
-                   "process. Confirming a restored disk can roll back acknowledged writes.",
+        .summary = "Assert that a server's disk was not restored from a copy or cloned",
+        .details = "After a reboot, a server cannot tell whether its disk is old, or at another address or host "
+                   "whether it is a clone. Its pools may wait for absent servers to prove it. This ends the wait and "
+                   "destroys nothing. It holds only for the running process. Confirming a restored disk, or a clone "
+                   "whose original can still run, can roll back acknowledged writes.",
         .example = "--all",
         .parameters = {{.name = "NAME", .type = ValueType::kNameList, .help = "Names or IDs of running servers"},
                        {.name = "--all", .help = "Confirm every running server"}},

@@ -165,19 +165,26 @@ proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerR
     const bool was_matched = state == ShardMember::INTACT || member.matches_host_record() ||
                              FEDPOOL_PLANTED_BUG("host_record_repairs_unverified_disk");
     const bool is_matched = was_matched && matches_member(evidence, member);
+    const bool is_confirmed = is_confirmed_since_suspension(evidence, member);
     if (member.server().rack() != server.rack()) member.set_rack_change_number(config.number());
     *member.mutable_server() = server;
     member.set_incarnation(to_number(incarnation));
     if (is_pause) return set_disk_state(member, state);
     require_catch_up(config, member, state == ShardMember::OLD ? state : ShardMember::UNVERIFIED);
-    member.set_outdated_confirmation_id(get_confirmation_id(evidence));
+    if (!is_confirmed) member.set_outdated_confirmation_id(get_confirmation_id(evidence));
     member.set_matches_host_record(is_matched);
   });
   return config;
 }
 
-proto::ShardConfig suspend_server(proto::ShardConfig config, const proto::ServerRef& server) {
-  return rejoin_server(std::move(config), server, Incarnation{});
+proto::ShardConfig suspend_server(proto::ShardConfig config, const proto::ServerRef& server,
+                                  const proto::DiskEvidence& evidence) {
+  config = rejoin_server(std::move(config), server, Incarnation{});
+  update_members(config, [&](ShardMember& member) {
+    if (member.server().server_id() == server.server_id())
+      member.set_outdated_confirmation_id(get_confirmation_counter(evidence));
+  });
+  return config;
 }
 
 proto::ShardConfig record_replacement(proto::ShardConfig config, GrantId grant_id, bool is_replaced) {

@@ -37,7 +37,9 @@ proto::ShardConfig rejoin_server(proto::ShardConfig config, const proto::ServerR
                                  const proto::DiskEvidence& evidence = proto::DiskEvidence::default_instance());
 
 // Lets no process act as the server's members until rejoin_server(). Their joined_number becomes the new number.
-proto::ShardConfig suspend_server(proto::ShardConfig config, const proto::ServerRef& server);
+// `evidence` is that of the possible clone: see is_confirmed_since_suspension().
+proto::ShardConfig suspend_server(proto::ShardConfig config, const proto::ServerRef& server,
+                                  const proto::DiskEvidence& evidence);
 
 // Whether the member needs no synchronization if its disk has every write that it has acknowledged.
 [[nodiscard]] bool is_complete_if_intact(const proto::ShardConfig& config, GrantId grant_id);

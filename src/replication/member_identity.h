@@ -22,10 +22,24 @@ inline bool matches_member(const proto::DiskEvidence& evidence, const proto::Sha
          (!is_suspended(member) && std::ranges::count(evidence.matched_incarnations(), member.incarnation()) > 0);
 }
 
+// Returns the process's incarnation plus its number of confirmations. A suspension records that value as outdated.
+inline uint64_t get_confirmation_counter(const proto::DiskEvidence& evidence) {
+  if (evidence.is_confirmed() || evidence.continued_incarnations().empty()) return get_confirmation_id(evidence);
+  return evidence.continued_incarnations(0);
+}
+
+// Whether `member` was suspended for the process of `evidence`, and the operator has confirmed that process since.
+inline bool is_confirmed_since_suspension(const proto::DiskEvidence& evidence, const proto::ShardMember& member) {
+  if (!is_suspended(member) || !evidence.is_confirmed()) return false;
+  const uint64_t incarnation = evidence.continued_incarnations(0);
+  return member.outdated_confirmation_id() - incarnation < get_confirmation_id(evidence) - incarnation;
+}
+
 // Whether the process of `server` may run on a copy of the disk, while the original runs on the host of `member`.
 inline bool may_be_clone(const proto::ServerRef& server, const proto::DiskEvidence& evidence,
                          const proto::ShardMember& member) {
-  return !has_same_address_and_host(server, member.server()) && !matches_member(evidence, member);
+  return !has_same_address_and_host(server, member.server()) && !matches_member(evidence, member) &&
+         !is_confirmed_since_suspension(evidence, member);
 }
 
 // Whether `evidence` has become sufficient since `member` rejoined as unverified, by `server confirm` or by trust in

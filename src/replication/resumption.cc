@@ -246,12 +246,12 @@ Task<> resume_under_config(Member& member, std::shared_ptr<const ShardQuorum> qu
   const std::optional<size_t> index = quorum->find_member(member.get_grant_id());
   if (!index || !context.fences) co_return;
   const proto::ShardMember& entry = *quorum->get_members()[*index];
-  if (!context.fences->may_resume_after_reboot(entry)) co_return;
   // The switch lets the member race with a manager.
   const int divisor = FEDPOOL_TEST_SWITCH("early_resumption") ? 100 : 1;
   co_await sleep_for(context.runtime, (member.is_read_only() ? kRetryDelay : kReadmissionTimeout) / divisor);
   while (member.get_quorum() == quorum) {
-    co_await Resumption(member, quorum, entry).try_resume();
+    // A confirmation changes this condition.
+    if (context.fences->may_resume_after_reboot(entry)) co_await Resumption(member, quorum, entry).try_resume();
     co_await sleep_for(context.runtime, context.runtime.get_random().add_jitter(kRetryDelay / divisor));
   }
 }

@@ -24,6 +24,11 @@ constexpr size_t kPositionIndex = 1;
 constexpr size_t kVerdictIndex = 2;
 constexpr size_t kFinishedPositionIndex = 3;  // Zero after a process of version 0.5.0 or earlier.
 
+// These replace the entries of DiskHistory.address_checksums from before a start that has found the disk old, or
+// without its host record. No confirmation covers the first kind.
+constexpr uint32_t kRolledBackChecksum = 0;
+constexpr uint32_t kLostRecordChecksum = 1;
+
 enum Verdict : uint64_t { kUnknown, kConfirmed, kRolledBack, kRecordTrusted };
 
 proto::DiskHistory load_history(const store::Store& store) {
@@ -44,11 +49,12 @@ void truncate_history(proto::DiskHistory& history, int length) {
   history.set_is_truncated(true);
 }
 
-// No later confirmation covers an incarnation that the newest one of `history` does not continue.
-void exclude_earlier_incarnations(proto::DiskHistory& history) {
-  history.mutable_address_checksums()->Truncate(
-      std::min<int>(history.continued_count(), history.address_checksums_size()));
-  history.mutable_address_checksums()->Resize(history.incarnations_size(), 0);
+// Marks the incarnations that the newest one of `history` does not continue.
+void mark_earlier_incarnations(proto::DiskHistory& history, uint32_t marker) {
+  auto& checksums = *history.mutable_address_checksums();
+  checksums.Resize(history.incarnations_size(), marker);
+  for (uint32_t& checksum : checksums | std::views::drop(history.continued_count()))
+    checksum = std::min(checksum, marker);
 }
 
 // A mirrored incarnation is not the newest one if its successor was killed before it had updated the mirror.
@@ -118,7 +124,8 @@ Task<> RollbackDetector::start() {
   record_.set_record_id(choose_host_record_id(previous, is_continued));
   const bool has_other_record = previous.host_record_id() != 0 && previous.host_record_id() != record_.record_id();
   extend_history(previous, is_continued, is_match);
-  if (memory[kVerdictIndex] == kRolledBack || has_other_record) exclude_earlier_incarnations(history_);
+  if (has_other_record) mark_earlier_incarnations(history_, kLostRecordChecksum);
+  if (memory[kVerdictIndex] == kRolledBack) mark_earlier_incarnations(history_, kRolledBackChecksum);
   update_evidence();
 
   // The next commit may make an old disk match the record, and claims that a record exists, so the record comes first.
@@ -142,7 +149,10 @@ Status RollbackDetector::confirm_disk() {
   return absl::OkStatus();
 }
 
-bool RollbackDetector::has_lost_host_record() const { return std::ranges::count(history_.address_checksums(), 0) > 0; }
+bool RollbackDetector::has_lost_host_record() const {
+  return std::ranges::any_of(history_.address_checksums(),
+                             [](uint32_t checksum) { return checksum <= kLostRecordChecksum; });
+}
 
 bool RollbackDetector::has_untrusted_match() const {
   return (*memory_)[kVerdictIndex] == kUnknown && !evidence_.matched_incarnations().empty();
@@ -250,18 +260,20 @@ proto::HostRecord RollbackDetector::update_record() {
 void RollbackDetector::update_evidence() {
   const uint64_t verdict = (*memory_)[kVerdictIndex];
   const auto& addresses = history_.address_checksums();
+  const auto addresses_in_boot = addresses | std::views::take(history_.continued_count());
   evidence_.set_is_rolled_back(verdict == kRolledBack);
   evidence_.set_is_host_record_trusted(verdict == kRecordTrusted);
   evidence_.clear_continued_incarnations();
   evidence_.clear_matched_incarnations();
   for (int index = 0; index < history_.incarnations_size(); ++index) {
     const bool is_matched = std::cmp_less(index, history_.matched_count());
-    // The memory of another host may still vouch for a copy of the disk, which would then act beside this process.
-    const bool is_local = index >= addresses.size() || addresses[index] == addresses[0];
+    const bool is_rolled_back = index < addresses.size() && addresses[index] == kRolledBackChecksum;
+    const bool is_local = index >= addresses.size() || std::ranges::count(addresses_in_boot, addresses[index]) > 0;
     if (std::cmp_less(index, history_.continued_count()) || (is_matched && verdict == kRecordTrusted) ||
-        ((is_matched || is_local) && verdict == kConfirmed)) {
+        ((is_matched || !is_rolled_back) && verdict == kConfirmed)) {
       evidence_.add_continued_incarnations(history_.incarnations(index));
-    } else if (is_matched) {
+    } else if (is_matched && (is_local || options_.trusts_host_record)) {
+      // The clone of a whole host has the record too, so a match at another address needs the operator's word.
       evidence_.add_matched_incarnations(history_.incarnations(index));
     }
   }

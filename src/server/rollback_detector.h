@@ -18,6 +18,7 @@ class RollbackDetector {
     uint32_t host_id = 0;
     Incarnation incarnation{};
     std::shared_ptr<Device> host_record_device;  // May be null.
+    bool trusts_host_record = false;             // See ServerOptions.
   };
 
   // `store` must outlive this object, but complete no commit after it is destroyed.
@@ -26,7 +27,7 @@ class RollbackDetector {
   // Call before any other change of the store.
   Task<> start();
 
-  // Extends the evidence to every incarnation that has run on the disk at the present address and host, on the
+  // Extends the evidence to every incarnation that has run on the disk since it was last found old, on the
   // operator's word. Fails with kFailedPrecondition if the disk is known to be old.
   Status confirm_disk();
   // Whether trust_host_record() would extend the evidence.

@@ -99,7 +99,8 @@ class StorageServer final : public Server {
         runtime_, *store_,
         RollbackDetector::Options{
             options_.name, options_.device_path, options_.advertised_address, options_.host_id, incarnation_,
-            options_.open_host_record ? options_.open_host_record(store_->get_server_id()) : nullptr});
+            options_.open_host_record ? options_.open_host_record(store_->get_server_id()) : nullptr,
+            options_.trusts_host_record});
     co_await detector_->start();
     // A first start may have ended before this, so a disk is new until its server has run the control plane.
     const bool is_new_disk = store_->list_metadata("membership/").empty() && store_->list_metadata("market/").empty();

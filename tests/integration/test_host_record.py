@@ -142,19 +142,25 @@ def test_value_that_was_read_from_a_bare_majority_survives_an_old_disk(fleet: Fl
     assert read_blocks(handle, [0]) == {0: 2}
 
 
-def test_reboot_at_a_new_address_serves_beside_a_stopped_standby_in_its_rack(fleet: Fleet) -> None:
+def test_confirmed_reboot_at_a_new_address_serves_beside_stopped_standbys(fleet: Fleet) -> None:
     fleet.start_cluster(2, 3)
     handle = create_filled_volume(fleet, copies=2)
     pool = fleet.cli.get_pool("db")
-    standby = pool["standbys"][0]
-    (replica,) = set(pool["members"]) & set(fleet.list_server_names(fleet.nodes[standby].flags["rack"]))
-    fleet.cut_power(standby, replica)
+    replica = pool["members"][0]
+    assert len(pool["standbys"]) == 2  # Either may be the one that votes.
+    fleet.cut_power(*pool["standbys"], replica)
     fleet.nodes[replica].port = fleet.allocate_port()
     fleet.start_processes(replica)
+    wait_until(lambda: "server confirm" in str(fleet.cli.get_pool("db")["reasons"]), "the advice to confirm")
+    assert fleet.cli.get_pool("db")["state"] == "unavailable"
+    fleet.cli.run("server", "confirm", replica)
     assert set(count_versions(handle)) == {1}
 
 
-def test_disk_without_its_record_waits_for_an_absent_replica(fleet: Fleet) -> None:
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_disk_without_its_record_waits_for_an_absent_replica_or_a_confirmation(
+    fleet: Fleet, is_confirmed: bool
+) -> None:
     fleet.start_cluster(6)
     handle = create_filled_volume(fleet)
     rebooted_name, absent_name, _ = fleet.cli.get_pool("db")["members"]
@@ -162,10 +168,16 @@ def test_disk_without_its_record_waits_for_an_absent_replica(fleet: Fleet) -> No
     shutil.rmtree(fleet.nodes[rebooted_name].host.host_record_directory)
     fleet.start_processes(rebooted_name)
     assert MISSING_RECORD_MESSAGE in fleet.read_log(rebooted_name)
-    wait_until(lambda: "may be a clone" in str(fleet.cli.get_pool("db")["reasons"]), "the suspension")
-    assert fleet.cli.get_pool("db")["state"] == "unavailable"
-    fleet.start_processes(absent_name)
-    fleet.wait_for_healthy_pool("db")
+    wait_until(lambda: "may be a clone" in str(fleet.cli.get_pool("db")["reasons"]), "the reason of the wait")
+    pool = fleet.cli.get_pool("db")
+    assert pool["state"] == "unavailable"
+    assert "server confirm" in str(pool["reasons"])
+    if is_confirmed:
+        fleet.cli.run("server", "confirm", "--all")
+        fleet.wait_for_healthy_pool("db", absent_name)
+    else:
+        fleet.start_processes(absent_name)
+        fleet.wait_for_healthy_pool("db")
     assert set(count_versions(handle)) == {1}
 
 

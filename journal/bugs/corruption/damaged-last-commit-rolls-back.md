@@ -40,6 +40,14 @@
   It is reverted. Every pool with two copies, and every pool during a failure, would miss a target near its disks' latency, and would
   depend on the system disks, which no shaper controls. A holder that fails between the rounds also stalls the write. A complete fix
   needs this round on the data disk, a hedge for it, and its cost in the admission of targets.
+- **Third attempt,** without any cost for writes: the recovery keeps a write whose record is intact and whose data is not, as a corrupt block.
+  The switch `store.accept_torn_data` does that. The read in the test then waits instead of rolling back. But `server confirm` no longer ends
+  that wait, and damage to the record still rolls back. In simulation, 5 of 800 default seeds and 1 of 400 of `absent_racks` then had a corrupt
+  block on an intact disk after an ordinary crash, against none before. It is not kept.
+- **Why no fix is free:** before the acknowledgment, either a second round of device writes follows the first, or one round writes everything.
+  In the second case, a power loss may keep all blocks but any one, and the server must then serve. Those are the bytes of an acknowledged
+  commit with that block damaged. So the other blocks must contain the write, which takes a further block in each commit. That is half as
+  much again for a write of 4 KiB and its record (calculated), on disks whose IOPS are sold. We did not build it.
 - **Rejected:** refusing the command after a recovery that found torn data. Ordinary power losses leave such data, and damage to the
   commit's tail leaves no trace at all.
 - **Tests:** `StoreCorruptionTest.DamageRightAfterAnAcknowledgmentRollsBackNoOnlyCopyAndNoMetadata`,

@@ -29,4 +29,4 @@ for a failed write. Without the standby's vote, the failure of either replica wo
 
 **Tests.** The script, as an expected failure. `ThreeCopies.CloneWaitsWhileItsOriginalMayBeInAMajority` checks the advice.
 
-**Ended by** the [host record](../../host-record.md). A disk that matches its record is admitted at any address. That is the third attempt, with the clone of a whole host as a stated assumption. A disk that moves to another host still waits.
+**Ended by** the [host record](../../host-record.md). A disk that matches its record is admitted at any address. That is the third attempt, with the clone of a whole host as a stated assumption. A disk that moves to another host still waits. Since 0.6.0, this case [needs `server confirm` again](host-clone-admitted-at-another-address.md).

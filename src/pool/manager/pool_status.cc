@@ -43,10 +43,11 @@ struct Problem {
   NameSet lost_servers;
   NameSet maintained_servers;
   NameSet restarted_servers;  // The config names an earlier incarnation.
-  NameSet suspended_servers;
+  NameSet possible_clones;
   std::string shortfall;
   bool lacks_replicas = false;  // The config has fewer replicas than the target.
   bool has_shared_rack = false;
+  bool awaits_confirmation = false;  // `server confirm` admits one of the restarted servers or possible clones.
 
   void add_shard(const proto::ShardRecord& shard, const Observations& observations) {
     ++shard_count;
@@ -70,7 +71,12 @@ struct Problem {
     for (const size_t index : replication::MemberIndices(quorum.get_all() & ~observations.select_usable(quorum))) {
       const proto::ShardMember& member = *quorum.get_members()[index];
       if (observations.find_report(member.server(), GrantId{member.grant_id()}) == nullptr) continue;
-      (replication::is_suspended(member) ? suspended_servers : restarted_servers).insert(member.server().name());
+      const MemberView& view = observations.members.at(get_server_id(member.server()));
+      const proto::DiskEvidence& evidence = view.disk_evidence;
+      const bool may_be_clone = replication::may_be_clone(view.peer.server, evidence, member);
+      (may_be_clone ? possible_clones : restarted_servers).insert(member.server().name());
+      // A confirmed disk that is still a possible clone lacks the incarnation that the config names.
+      awaits_confirmation |= !may_be_clone || replication::is_suspended(member) || !evidence.is_confirmed();
     }
   }
 
@@ -80,9 +86,10 @@ struct Problem {
     if (!maintained_servers.empty()) clauses.push_back(format_names(maintained_servers) + " stopped for maintenance");
     if (!lost_servers.empty()) clauses.push_back(format_names(lost_servers) + " removed or without the data");
     if (!restarted_servers.empty()) clauses.push_back(format_names(restarted_servers) + " not yet readmitted");
-    if (!suspended_servers.empty()) {
-      clauses.push_back(format_names(suspended_servers) +
-                        " rebooted on another host or without its host record, which may be a clone");
+    if (!possible_clones.empty()) {
+      clauses.push_back(
+          format_names(possible_clones) +
+          " rebooted at another address, on another host or without its host record, which may be a clone");
     }
     if (has_shared_rack) clauses.emplace_back("replicas share a rack since a server changed its rack");
     if (clauses.empty()) return lacks_replicas ? "the target needs more replicas" : fallback;
@@ -109,9 +116,8 @@ struct Problem {
 
   [[nodiscard]] std::string describe_quorum_remedy() const {
     if (silent_servers.empty() && lost_servers.empty()) return "";
-    if (!restarted_servers.empty())
-      return fmt::format("; if this lasts, {}{}", kConfirmationRemedy, describe_recovery());
-    if (!suspended_servers.empty())
+    if (awaits_confirmation) return fmt::format("; if this lasts, {}{}", kConfirmationRemedy, describe_recovery());
+    if (!possible_clones.empty())
       return "; restore the servers, or start the rebooted one at its former address and host, with its host record";
     return fmt::format("; restore the servers or, {}", kRecoveryRemedy);
   }

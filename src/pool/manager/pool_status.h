@@ -12,7 +12,7 @@ namespace fedpool::pool {
 inline constexpr std::string_view kRecoveryRemedy =
     "if they are gone for good, run `fedpool server remove` and `fedpool cluster recover`";
 inline constexpr std::string_view kConfirmationRemedy =
-    "restore the servers, or run `fedpool server confirm --all` if no disk was restored from a copy";
+    "restore the servers, or run `fedpool server confirm --all` if no disk was restored from a copy or cloned";
 
 // The sums over all shards that a status needs. A wide pool is scanned in several steps of the event loop.
 class ShardScan {

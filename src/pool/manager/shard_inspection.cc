@@ -50,8 +50,7 @@ bool awaits_confirmation(const CollectedLayout& collected, const proto::ShardMem
   const auto report = collected.reports.find(get_server_id(member.server()));
   if (report == collected.reports.end()) return false;
   const proto::DiskEvidence& evidence = report->second.disk_evidence();
-  return !evidence.is_confirmed() && !evidence.is_rolled_back() &&
-         !replication::may_be_clone(report->second.server(), evidence, member);
+  return !evidence.is_confirmed() && !evidence.is_rolled_back() && !replication::is_suspended(member);
 }
 
 void add_outage(proto::PoolStatus& status, proto::PoolState state, const Outage& outage, std::string_view effect) {

@@ -45,15 +45,27 @@ bool has_excluded_original(const ShardEditor& editor, const proto::ShardMember& 
 
 // Whether the original of a possible clone may still be in a majority of an earlier config. That majority would share
 // no process with one that has the clone, and so miss its writes.
-bool may_original_serve(const ShardEditor& editor, const proto::ShardMember& member) {
+// With `ignores_reachable_peers`, whether it may be so even after those have stored a suspension.
+bool may_original_serve(const ShardEditor& editor, const proto::ShardMember& member,
+                        bool ignores_reachable_peers = false) {
   if (!may_be_clone(get_member_view(editor, member), member) || FEDPOOL_PLANTED_BUG("pool.admit_clone_at_once")) {
     return false;
   }
   const replication::ShardQuorum quorum(editor.get_config());
-  const replication::MemberSet uninformed =
-      quorum.select_members([&](const auto& peer) { return !has_excluded_original(editor, peer, member); });
+  const replication::MemberSet uninformed = quorum.select_members([&](const auto& peer) {
+    return !has_excluded_original(editor, peer, member) &&
+           !(ignores_reachable_peers && get_member_view(editor, peer).is_reachable());
+  });
   return replication::WriteHistory(quorum).may_form_majority(*quorum.find_member(GrantId{member.grant_id()}),
                                                              uninformed);
+}
+
+// A member is suspended only if that can admit it. Otherwise it keeps its incarnation, so that `server confirm` needs
+// no manager. A suspension is repeated for each new process, whose later confirmation it can then recognize.
+bool must_wait_for_peers(const ShardEditor& editor, const proto::ShardMember& member) {
+  if (!replication::is_suspended(member)) return may_original_serve(editor, member, /*ignores_reachable_peers=*/true);
+  const uint64_t counter = replication::get_confirmation_counter(get_member_view(editor, member).disk_evidence);
+  return member.outdated_confirmation_id() == counter && may_original_serve(editor, member);
 }
 
 // A config may have been stored without these.
@@ -79,7 +91,7 @@ const proto::ShardMember* find_restarted_member(const ShardEditor& editor) {
         return record.state() == proto::GrantRecord::ACTIVE && record.server().server_id() == peer.server.server_id() &&
                !observations.is_usable(record);
       });
-      if (!lacks_grant && !(replication::is_suspended(member) && may_original_serve(editor, member))) return &member;
+      if (!lacks_grant && !must_wait_for_peers(editor, member)) return &member;
     }
   }
   return nullptr;
@@ -264,7 +276,7 @@ void admit_members(ShardEditor& editor) {
     const MemberView& view = get_member_view(editor, *member);
     if (may_original_serve(editor, *member)) {
       FEDPOOL_COVER("pool.suspend_possible_clone");
-      editor.set_config(replication::suspend_server(editor.get_config(), member->server()));
+      editor.set_config(replication::suspend_server(editor.get_config(), member->server(), view.disk_evidence));
       continue;
     }
     if (editor.defer_config(ConfigPacing::kSynchronizations, /*max_absent_count=*/1)) return;

@@ -95,6 +95,23 @@ class ReachableFleet {
     });
   }
 
+  // Whether a member has rebooted at a new address, and a host at its former one would be a majority of the replicas
+  // with the absent ones.
+  [[nodiscard]] bool may_hide_original(const proto::ShardConfig& config) const {
+    const auto configs = context_.control_plane.list_unconverged_configs(config);
+    return std::ranges::any_of(configs.back()->get_members(), [&](const proto::ShardMember* moved) {
+      if (get_presence(*moved) != Presence::kRebooted ||
+          find_running_server(moved->server())->get_instance()->get_ref().address() == moved->server().address()) {
+        return false;
+      }
+      const auto is_hidden = [&](const proto::ShardMember& member) {
+        return member.server().server_id() == moved->server().server_id() || get_presence(member) == Presence::kAbsent;
+      };
+      return std::ranges::any_of(
+          configs, [&](const auto* earlier) { return is_majority(earlier->get_config().replicas(), is_hidden); });
+    });
+  }
+
   // Whether a write may have been acknowledged by absent members alone.
   [[nodiscard]] bool may_have_lost_write(const proto::ShardConfig& config) const {
     return std::ranges::any_of(context_.control_plane.list_unconverged_configs(config),
@@ -253,6 +270,10 @@ bool must_serve_reads(RunContext& context, const SimulatedGateway& gateway, Pool
     FEDPOOL_COVER("exception.write_hidden_by_reboot");
     return false;
   }
+  if (fleet.may_hide_original(latest.get_config())) {
+    FEDPOOL_COVER("exception.reboot_at_new_address");
+    return false;
+  }
   if (fleet.find_step_for_election(consensus::GroupId{to_number(pool_id)}) == OperatorStep::kNone) return true;
   if (fleet.may_hide_move(latest.get_config())) {
     FEDPOOL_COVER("exception.move_hidden_by_reboot");
@@ -315,7 +336,8 @@ OperatorStep find_permitted_operator_step(RunContext& context) {
   }
   for (const auto& [pool_id, pool] : context.pools) {
     for (const proto::ShardConfig& config : context.control_plane.get_layouts().at(pool_id).shards()) {
-      if (fleet.may_hide_write(config)) step = std::max(step, OperatorStep::kConfirmation);
+      if (fleet.may_hide_write(config) || fleet.may_hide_original(config))
+        step = std::max(step, OperatorStep::kConfirmation);
       if (does_erased_disk_block_repair(context, config)) step = std::max(step, OperatorStep::kRemoval);
     }
   }

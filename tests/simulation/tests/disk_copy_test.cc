@@ -227,18 +227,18 @@ TEST_F(TwoCopies, CopyThatCannotRecordItselfOnTheHostDoesNotResume) {
   EXPECT_NE(read_value(1), 1);
 }
 
-TEST_F(TwoCopies, CopyThatTakesTheAddressOnAnotherHostDoesNotResume) {
+TEST_F(TwoCopies, CopyThatTakesTheAddressOnAnotherHostResumesOnlyOnceConfirmed) {
   replicas_[0]->get_options().host_id = 1;
   restart_at_path(*replicas_[0], "");
   ASSERT_TRUE(wait_for_convergence());
   stop_voters_outside_the_shard(3);
   replicas_[0]->get_options().host_id = 2;
   reboot_server(*replicas_[0]);
-  cluster_.advance_time(20s);
-  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
-  cluster_.advance_time(20s);
+  cluster_.advance_time(40s);
   standby_->crash();
   EXPECT_FALSE(write_value(2).ok());
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  EXPECT_OK(write_value(3));
 }
 
 TEST_F(TwoCopies, CopyWithoutTheHostRecordOnAnIdenticalHostDoesNotResume) {
@@ -373,7 +373,7 @@ class ThreeCopies : public DiskCopyTest {
 TEST_F(ThreeCopies, CloneWaitsWhileItsOriginalMayBeInAMajority) {
   start_clone_behind_partition();
   EXPECT_FALSE(write_value(2).ok());
-  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("at its former address")));
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("may be a clone")));
   EXPECT_EQ(read_value(1), 1);
   replicas_[0]->crash();
   cluster_.get_network().heal_all();
@@ -392,6 +392,129 @@ TEST_F(ThreeCopies, CloneWithTheHostRecordWaitsOnAHostWithAnotherName) {
   cluster_.advance_time(10s);
   EXPECT_FALSE(write_value(2).ok());
   EXPECT_EQ(read_value(1), 1);
+}
+
+TEST_F(ThreeCopies, CloneOfAWholeHostWaitsAtAnotherAddress) {
+  ASSERT_EQ(read_value(1), 1);
+  isolate_two_replicas();
+  SimulatedServer& clone = start_clone(*replicas_[0]);
+  clone.crash(CrashKind::kPowerLoss);
+  clone.restore_host(replicas_[0]->copy_host());
+  start_server(clone);
+  ASSERT_EQ(clone.get_instance()->get_ref().host_record_id(), replicas_[0]->get_instance()->get_ref().host_record_id());
+  cluster_.advance_time(10s);
+  EXPECT_FALSE(write_value(2).ok());
+  EXPECT_EQ(read_value(1), 1);
+}
+
+// Assumption A1 of docs/guarantees.md. The value 2 is acknowledged, so a correct read returns it or fails.
+TEST_F(ThreeCopies, KnownIssueCloneOfAWholeHostAtItsAddressLosesAWrite) {
+  ASSERT_EQ(read_value(1), 1);
+  cluster_.get_gateways()[1].get_process().pause();
+  replicas_[2]->crash();
+  switch_host(*replicas_[0]);
+  ASSERT_OK(write_value(2));
+  for (SimulatedServer& server : cluster_.get_servers()) server.crash();
+  cluster_.get_gateways()[0].crash();
+  switch_host(*replicas_[0]);
+  start_server(*replicas_[2]);
+  cluster_.get_gateways()[1].get_process().resume();
+  EXPECT_EQ(read_value(1), 1);
+}
+
+enum class HostChange { kAddress, kHostName, kLostRecord };
+
+// The first replica reboots after a change that makes it a possible clone.
+class PossibleClone : public ThreeCopies, public testing::WithParamInterface<HostChange> {
+ protected:
+  void SetUp() override {
+    ThreeCopies::SetUp();
+    replicas_[0]->get_options().host_id = 1;
+    restart_at_path(*replicas_[0], "");
+    ASSERT_TRUE(wait_for_convergence());
+  }
+
+  void reboot_after_change() {
+    SimulatedServer& server = *replicas_[0];
+    server.crash(CrashKind::kPowerLoss);
+    if (GetParam() == HostChange::kAddress) server.get_options().listen_address = "moved:7000";
+    if (GetParam() == HostChange::kHostName) server.get_options().host_id = 2;
+    if (GetParam() == HostChange::kLostRecord) server.restore_host({server.get_device().get_image()});
+    start_server(server);
+  }
+
+  // The manager still takes the second replica for reachable when it suspends the first.
+  void suspend_and_stop_second_replica() {
+    replicas_[1]->get_device().set_stalled(true);
+    reboot_after_change();
+    ASSERT_TRUE(cluster_.wait_until(
+        [&] { return cluster_.get_pool_layout(pool_id_).shards(0).replicas(0).incarnation() == 0; }, 10s));
+    replicas_[1]->crash();
+  }
+
+  void expect_wait_for_one_confirmation() {
+    EXPECT_EQ(read_value(), std::nullopt);
+    const Result<proto::PoolStatus> status = cluster_.run_task(cluster_.get_admin().get_pool("db"));
+    ASSERT_OK(status.status());
+    EXPECT_THAT(status->reasons(), Contains(HasSubstr("server confirm")));
+    ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+    EXPECT_EQ(read_value(), 1);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Changes, PossibleClone,
+                         testing::Values(HostChange::kAddress, HostChange::kHostName, HostChange::kLostRecord));
+
+TEST_P(PossibleClone, ServesBesideAnAbsentReplicaOnceConfirmed) {
+  replicas_[1]->crash();
+  reboot_after_change();
+  expect_wait_for_one_confirmation();
+  EXPECT_OK(write_value(2));
+}
+
+TEST_P(PossibleClone, ServesWithoutAManagerOnceConfirmed) {
+  for (SimulatedServer& server : cluster_.get_servers()) {
+    if (&server != replicas_[0] && &server != replicas_[2]) server.crash();
+  }
+  reboot_after_change();
+  expect_wait_for_one_confirmation();
+}
+
+TEST_P(PossibleClone, ServesAfterItsSuspensionOnceConfirmed) {
+  ASSERT_NO_FATAL_FAILURE(suspend_and_stop_second_replica());
+  standby_->crash();
+  expect_wait_for_one_confirmation();
+}
+
+TEST_P(PossibleClone, ServesAfterARestartInItsSuspensionOnceConfirmed) {
+  ASSERT_NO_FATAL_FAILURE(suspend_and_stop_second_replica());
+  restart_at_path(*replicas_[0], "");
+  expect_wait_for_one_confirmation();
+}
+
+TEST_F(ThreeCopies, ConfirmationDoesNotCoverADiskThatLacksTheLatestIncarnation) {
+  const DiskImage image = stop_and_copy_disk(*replicas_[0]);
+  start_server(*replicas_[0]);
+  ASSERT_TRUE(wait_for_convergence());
+  replicas_[1]->crash();
+  replicas_[0]->crash(CrashKind::kPowerLoss);
+  replicas_[0]->restore_host({image});
+  start_server(*replicas_[0]);
+  ASSERT_OK(replicas_[0]->get_instance()->confirm_disk());
+  EXPECT_EQ(read_value(), std::nullopt);
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("at its former address")));
+}
+
+TEST_F(ThreeCopies, RestartAtAnotherAddressAfterARebootIsNoClone) {
+  replicas_[1]->crash();
+  const PartitionId partition_id = cluster_.get_network().isolate({&replicas_[0]->get_process()});
+  replicas_[0]->crash(CrashKind::kPowerLoss);
+  start_server(*replicas_[0]);
+  cluster_.advance_time(2s);
+  replicas_[0]->get_options().listen_address = "moved:7000";
+  restart_at_path(*replicas_[0], "");
+  cluster_.get_network().heal(partition_id);
+  EXPECT_OK(write_value(2));
 }
 
 TEST_F(ThreeCopies, NamesakeOfAnAbsentReplicaAdmitsNoClone) {
@@ -534,15 +657,17 @@ TEST_F(ThreeServers, BackupDoesNotVoteAfterTheDiskWasConfirmedAtAnotherPath) {
   EXPECT_FALSE(has_manager_after(30s));
 }
 
-TEST_F(ThreeServers, ConfirmationOnAnotherHostDoesNotLetTheVoterCommit) {
+TEST_F(ThreeServers, VoterOnAnotherHostCommitsOnlyOnceConfirmed) {
   replicas_[2]->crash();
   replicas_[0]->crash();
   cluster_.advance_time(10s);
-  ASSERT_OK(start_clone(*replicas_[0]).get_instance()->confirm_disk());
+  SimulatedServer& moved = start_clone(*replicas_[0]);
   EXPECT_FALSE(has_manager_after(30s));
-  EXPECT_THAT(get_reasons(*replicas_[1]), Not(HasSubstr("server confirm")));
-  start_server(*replicas_[2]);
-  EXPECT_TRUE(has_manager_after(10s));
+  EXPECT_THAT(get_reasons(*replicas_[1]), HasSubstr("server confirm"));
+  ASSERT_OK(moved.get_instance()->confirm_disk());
+  EXPECT_EQ(read_value(), 1);
+  EXPECT_TRUE(replicas_[1]->find_group(consensus::GroupId{to_number(pool_id_)})->is_leader() ||
+              moved.find_group(consensus::GroupId{to_number(pool_id_)})->is_leader());
 }
 
 TEST_F(ThreeServers, ManagerThatCannotCommitStepsDownAndTheStatusAdvisesAConfirmation) {
@@ -588,11 +713,11 @@ TEST_F(ThreeServers, NamesakeThatTakesTheAddressOnAnotherHostReplacesAVoterOnlyA
   EXPECT_TRUE(has_manager_after(40s));
 }
 
-TEST_F(ThreeServers, NamesakeOfAnAbsentVoterAdmitsNoConfirmedClone) {
+TEST_F(ThreeServers, NamesakeOfAnAbsentVoterAdmitsNoClone) {
   replicas_[2]->crash();
   replicas_[0]->crash();
   cluster_.advance_time(10s);
-  ASSERT_OK(start_clone(*replicas_[0]).get_instance()->confirm_disk());
+  start_clone(*replicas_[0]);
   start_namesake(*replicas_[2], *replicas_[1]);
   EXPECT_FALSE(has_manager_after(1min));
 }

@@ -314,17 +314,41 @@ TEST_F(Resumption, TrustedRebootInAChangeOfTheVotersBlocksNoRead) {
   EXPECT_EQ(read_value(), 1);
 }
 
-TEST_F(Resumption, RebootAtANewAddressServesBesideAnAbsentReplica) {
+TEST_F(Resumption, RebootAtANewAddressServesBesideAnAbsentReplicaOnceConfirmed) {
+  replicas_[0]->crash();
+  restart_at_new_address(*replicas_[1], CrashKind::kPowerLoss);
+  EXPECT_EQ(read_value(), std::nullopt);
+  EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), testing::Contains(testing::HasSubstr("server confirm")));
+  ASSERT_OK(replicas_[1]->get_instance()->confirm_disk());
+  EXPECT_EQ(read_value(), 1);
+  EXPECT_OK(write_value(2));
+}
+
+TEST_F(Resumption, TrustedRebootAtANewAddressServesBesideAnAbsentReplica) {
+  trust_host_records();
   replicas_[0]->crash();
   restart_at_new_address(*replicas_[1], CrashKind::kPowerLoss);
   EXPECT_EQ(read_value(), 1);
   EXPECT_OK(write_value(2));
 }
 
-TEST_F(Resumption, RebootAtANewAddressServesWithoutAManager) {
+TEST_F(Resumption, RebootAtANewAddressNeedsNoOperatorBesideAllReplicas) {
+  restart_at_new_address(*replicas_[1], CrashKind::kPowerLoss);
+  cluster_.advance_time(3s);
+  ASSERT_TRUE(cluster_.wait_until([&] { return cluster_.is_pool_converged(pool_id_); }, 5s));
+  replicas_[0]->crash();
+  EXPECT_EQ(read_value(), 1);
+}
+
+TEST_F(Resumption, KnownIssueRebootAtANewAddressWaitsForAManagerOrAConfirmation) {
   cut_power();
   replicas_[1]->get_options().listen_address = replicas_[1]->get_name() + ":7001";
   start_servers(replicas_);
+  expect_known_read_failure();
+  const Result<proto::PoolStatus> status = cluster_.run_task(cluster_.get_admin().get_pool("db"));
+  ASSERT_OK(status.status());
+  EXPECT_THAT(status->reasons(), testing::Contains(testing::HasSubstr("server confirm")));
+  ASSERT_OK(replicas_[1]->get_instance()->confirm_disk());
   EXPECT_EQ(read_value(), 1);
   EXPECT_OK(write_value(2));
   EXPECT_EQ(cluster_.find_manager(pool_id_), nullptr);

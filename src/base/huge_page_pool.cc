@@ -1,14 +1,17 @@
 #include "base/huge_page_pool.h"
 
+#include <link.h>
 #include <linux/mman.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
+#include <bit>
 #include <cstring>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <utility>
 
 #include "base/check.h"
@@ -101,6 +104,18 @@ void reserve_huge_page_heap() {
   for (auto& block : blocks) {
     if (std::greater<>()(block.get(), start) && !std::greater<>()(block.get(), end)) block.reset();
   }
+}
+
+void map_program_to_huge_pages() {
+  const auto advise_segments = [](dl_phdr_info* object, size_t, void*) {
+    for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      if (segment.p_type != PT_LOAD || (segment.p_flags & PF_W) != 0) continue;
+      void* const start = std::bit_cast<void*>(object->dlpi_addr + segment.p_vaddr);
+      for (const int advice : {MADV_HUGEPAGE, MADV_COLLAPSE}) advise_pages(start, segment.p_memsz, advice);
+    }
+    return 1;  // The program is the first object.
+  };
+  dl_iterate_phdr(advise_segments, nullptr);
 }
 
 }  // namespace fedpool

@@ -20,5 +20,7 @@ void advise_huge_pages(void* memory, size_t byte_count);
 // Backs the next few MiB that the main thread takes from the heap with huge pages. A process that has slept finds
 // neither its data nor its page tables in the processor's caches, and huge pages save a level of those tables.
 void reserve_huge_page_heap();
+// Backs the program's code and constants with huge pages, which all its processes share, if the kernel supports that.
+void map_program_to_huge_pages();
 
 }  // namespace fedpool

@@ -14,6 +14,8 @@ namespace {
 // Reuse would hide a use after free from AddressSanitizer.
 constexpr size_t kMaxBlockBytes = __has_feature(address_sanitizer) ? 0 : 8 * kMiB;
 constexpr size_t kMaxCachedBytes = 32 * kMiB;
+// Holds the coroutine frames and buffers of sparse traffic.
+constexpr size_t kMaxIdleCachedBytes = 512 * kKiB;
 constexpr size_t kMinBlockBytes = 64;
 // Each power of two is divided into 2^kClassBits size classes.
 constexpr int kClassBits = 3;
@@ -115,6 +117,11 @@ void free_cached(void* memory, size_t byte_count) {
 void release_memory_cache() {
   large_allocation_bytes = 0;
   free_cached_blocks();
+}
+
+void trim_memory_cache() {
+  if (cached_bytes > kMaxIdleCachedBytes) free_cached_blocks();
+  large_allocation_bytes = 0;
 }
 
 void enable_huge_pages() { are_huge_pages_enabled = true; }

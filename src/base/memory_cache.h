@@ -12,6 +12,8 @@ void* allocate_cached(size_t byte_count);
 void free_cached(void* memory, size_t byte_count);
 // Frees everything that the calling thread has cached.
 void release_memory_cache();
+// The same for an idle thread, which keeps a small cache.
+void trim_memory_cache();
 // Lets the calling thread take large blocks from huge pages whenever it needs more than one huge page of them.
 void enable_huge_pages();
 

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/huge_page_pool.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "cli/command_line.h"
@@ -42,6 +43,7 @@ int run_program(std::vector<std::string> words) {
   print_text(invocation->help);
   if (invocation->run != nullptr) {
     set_log_level(static_cast<LogLevel>(invocation->arguments.get_number("--log-level")));
+    map_program_to_huge_pages();
     const Status status = invocation->run(invocation->arguments);
     if (!status.ok()) return report_error(status, get_exit_code(status));
   }

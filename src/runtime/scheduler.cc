@@ -15,8 +15,13 @@ constexpr Duration kMinSampleLimit = 2ms;
 void Timer::start_at(TimePoint deadline) {
   cancel();
   deadline_ = deadline;
-  const auto position = scheduler_.scheduled_timers_.insert(*this);
-  if (position == scheduler_.scheduled_timers_.begin()) scheduler_.handle_earlier_deadline();
+  auto& timers = scheduler_.scheduled_timers_;
+  // The timers of a request precede all others, and a search would touch cold ones.
+  if (timers.empty() || *this < *timers.begin()) {
+    timers.push_front(*this);
+    return scheduler_.handle_earlier_deadline();
+  }
+  timers.insert(*this);
 }
 
 void Timer::start_after(Duration delay) { start_at(scheduler_.get_time() + delay); }
@@ -31,7 +36,8 @@ void Timer::post() {
 
 void Timer::cancel() {
   ListHook::unlink();
-  TimerSetHook::unlink();
+  // TimerSetHook::unlink() would search for the root of the tree.
+  if (TimerSetHook::is_linked()) scheduler_.scheduled_timers_.erase(scheduler_.scheduled_timers_.iterator_to(*this));
 }
 
 // A timer that was started with a past deadline is no sample.

@@ -40,7 +40,8 @@ void UsageMeter::join_request_part(VolumeId volume_id, bool is_write) {
 const proto::UsageBatch* UsageMeter::get_batch(TimePoint now) {
   if (batch_) return &*batch_;
   if (changed_ids_.empty()) return nullptr;
-  if (!due_time_) due_time_ = now + kBatchInterval;
+  // Sessions that start together, as after a restart, must not commit in the same second ever after.
+  if (!due_time_) due_time_ = now + kBatchInterval - Duration(session_id_ % kBatchInterval.count());
   if (now >= *due_time_) {
     due_time_ = now + kBatchInterval;
     start_flush();

@@ -35,6 +35,12 @@ uint64_t get_unix_time_ms(const ManagerContext& context) {
   return context.server.runtime.get_wall_time().time_since_epoch() / 1ms;
 }
 
+// The windows of all pools end together. In a large fleet, their commits are spread over the next window.
+Duration get_slo_commit_offset(const ManagerContext& context) {
+  const Duration spread = std::min(context.observations.fleet_size.scale_period(kLatencyCheckInterval), kSloWindow);
+  return Duration(context.state.get_header().pool_id() % ((spread - kLatencyCheckInterval).count() + 1));
+}
+
 // The wall clocks of two managers may differ, so the result is limited to one window from now.
 TimePoint get_recorded_miss_end_time(const ManagerContext& context) {
   const uint64_t end_ms = context.state.get_header().p99_miss_end_unix_ms();
@@ -162,7 +168,7 @@ proto::PoolCommand Manager::make_slo_command() {
     slo_.add_gateway_outage(unix_time - (now - start_time), unix_time - (now - end_time));
   // The gateways first repeat the reports that the previous manager has not recorded.
   if (context_.needs_recovery() || now < attachments_known_time_ || !gateways_.list_stalls(now).empty()) return command;
-  proto::SloHistory windows = slo_.take_windows(unix_time - kSloReportDelay);
+  proto::SloHistory windows = slo_.take_windows(unix_time - kSloReportDelay - get_slo_commit_offset(context_));
   if (!windows.periods().empty()) *command.mutable_slo() = std::move(windows);
   return command;
 }

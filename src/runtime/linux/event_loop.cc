@@ -12,7 +12,7 @@ namespace {
 
 // A loop that has waited this long without input counts as idle.
 constexpr Duration kIdleTime = 10ms;
-// With sparse traffic the loop is idle after every request, and the next one would allocate everything again.
+// The loop may be idle after every request, and the next one would allocate everything again.
 constexpr Duration kMinCacheReleaseInterval = 2s;
 // The loop polls until a nearer deadline, because stopping and waking the CPU would take longer than that.
 constexpr Duration kMinSleepTime = 20us;
@@ -87,7 +87,7 @@ TimePoint EventLoop::wait_for_events() {
   ready_events_ = std::span(event_storage_).first(std::max(event_count, 0));
   if (event_count == 0 && deadline - now >= kIdleTime && deadline >= next_cache_release_time_) {
     next_cache_release_time_ = deadline + kMinCacheReleaseInterval;
-    release_memory_cache();
+    trim_memory_cache();
   }
   return event_count == 0 ? deadline : now;
 }

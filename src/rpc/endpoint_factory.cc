@@ -103,8 +103,19 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
 
   Task<Result<Buffer>> call_method(Address address, uint32_t method_id, std::string body, Duration timeout) override {
     const PeerLinkPtr link = get_outgoing_link(address);
-    co_return co_await link->call(method_id, std::move(body), timeout);
+    Result<Buffer> response = co_await link->call(method_id, std::move(body), timeout);
+    if (is_hidden_refusal(*link, response.status())) co_return absl::UnavailableError(response.status().message());
+    co_return response;
   }
+
+  // A daemon treats a peer whose handshake fails like one that is down, because callers take any other code for the
+  // callee's answer. A gateway keeps kUnauthenticated, so that it refuses its clients at once with a wrong secret.
+  [[nodiscard]] bool is_hidden_refusal(const PeerLink& link, const Status& status) const {
+    if (status.ok() || status != link.get_close_error()) return false;
+    return absl::IsUnauthenticated(status) ? !listeners_.empty() : absl::IsFailedPrecondition(status) && !is_command();
+  }
+
+  [[nodiscard]] bool is_command() const { return listeners_.empty() && !options_.identity.is_gateway; }
 
   Task<Result<Buffer>> repeat_method_call(Address address, uint32_t method_id, std::string body,
                                           Duration timeout) override {
@@ -290,8 +301,7 @@ class NetworkEndpoint final : public Endpoint, private PeerLink::Owner {
 
   // A command reports the error itself.
   void log_link_close(const Status& error) {
-    const bool is_command = listeners_.empty() && !options_.identity.is_gateway;
-    if (absl::IsUnavailable(error) || is_command || runtime_.get_time() < next_refusal_log_time_) {
+    if (absl::IsUnavailable(error) || is_command() || runtime_.get_time() < next_refusal_log_time_) {
       return log_debug("link closed: {}", get_message(error));
     }
     next_refusal_log_time_ = runtime_.get_time() + kRefusalLogInterval;

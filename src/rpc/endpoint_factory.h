@@ -49,9 +49,10 @@ struct EndpointOptions {
   SoftwareVersion version = get_program_version();
 };
 
-// Fails if listen_address cannot be bound. Calls to a peer with another secret fail with kUnauthenticated, and calls to
-// a peer without a common version fail with kFailedPrecondition. Calls to a method that the peer does not serve fail
-// with kUnimplemented. Registrations and calls must be destroyed before the endpoint; links may outlive it.
+// Fails if listen_address cannot be bound. Calls to a peer with another secret fail with kUnauthenticated, but those of
+// a server with kUnavailable. Calls to a peer without a common version fail with kFailedPrecondition, but those of a
+// server or gateway with kUnavailable. Calls to a method that the peer does not serve fail with kUnimplemented.
+// Registrations and calls must be destroyed before the endpoint; links may outlive it.
 Result<std::unique_ptr<Endpoint>> create_endpoint(Runtime& runtime, EndpointOptions options);
 
 }  // namespace fedpool::rpc

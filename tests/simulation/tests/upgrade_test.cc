@@ -1,6 +1,7 @@
 // Fleets whose servers support different ranges of protocol versions.
 
 #include "membership/server_record.h"
+#include "runtime/parallel.h"
 #include "simulation/tests/pool_test_support.h"
 
 namespace fedpool::simulation {
@@ -55,6 +56,21 @@ class Upgrade : public testing::Test {
   PoolId pool_id_ = cluster_.create_loaded_pool();
 };
 
+// Gossip still lists the server as alive, so other servers choose it to create pools.
+TEST_F(Upgrade, IncompatibleServerFailsNoPoolCreation) {
+  for (SimulatedServer* server : cluster_.list_rack_servers(cluster_.get_servers().back().get_rack())) {
+    server->get_options().version = make_later_version(1, 1);
+    restart_server(*server);
+  }
+  cluster_.advance_time(100ms);
+  const proto::PoolTarget target = PoolOptions{.capacity_bytes = kMiB, .iops = 10}.to_target();
+  constexpr size_t kPoolCount = 16;
+  cluster_.run_task(run_in_parallel(cluster_.get_admin_process(), kPoolCount, kPoolCount, [&](size_t index) -> Task<> {
+    const auto outcome = co_await cluster_.get_admin().create_pool(fmt::format("pool-{}", index), target);
+    EXPECT_OK(outcome);
+  }));
+}
+
 TEST_F(Upgrade, RackByRackCausesNoErrorAndNoMoveIfTheRangesOverlap) {
   std::set<std::string> racks;
   for (const SimulatedServer& server : cluster_.get_servers()) racks.insert(server.get_rack());
@@ -94,7 +110,7 @@ TEST_F(Upgrade, GateWaitsForAServerThatIsDownUntilItIsRemovedAndThenRefusesIt) {
   cluster_.advance_time(10s);
   EXPECT_THAT(cluster_.run_task(caller.get_instance()->get_endpoint().call(outdated.get_options().listen_address,
                                                                            proto::GetClusterRecordRequest())),
-              has_error(absl::StatusCode::kFailedPrecondition, "upgrade that server"));
+              has_error(absl::StatusCode::kUnavailable, "upgrade that server"));
   EXPECT_EQ(count_live_servers()[present_version_], 0);
   outdated.crash();
   EXPECT_OK(cluster_.verify_final_state());

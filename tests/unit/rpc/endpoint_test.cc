@@ -240,6 +240,17 @@ TEST_P(EndpointTest, NamesBothReleasesIfTheProtocolRangesAreDisjoint) {
   EXPECT_EQ(request_count, 0);
 }
 
+TEST_P(EndpointTest, DaemonGetsUnavailableFromARefusedPeer) {
+  const ClusterSecret secret("secret");
+  start_server("secret", {{0, 9, 0}, 8, 9});
+  client = create_endpoint(client_process, {.secret = secret, .identity = {.is_gateway = true}}).value();
+  EXPECT_THAT(call_server(), has_error(StatusCode::kUnavailable, "upgrade this program"));
+  client = create_endpoint(client_process, {.secret = secret, .listen_address = "client:1"}).value();
+  EXPECT_THAT(call_server(), has_error(StatusCode::kUnavailable, "upgrade this program"));
+  start_server("another secret");
+  EXPECT_THAT(call_server(), has_error(StatusCode::kUnavailable, "different cluster secret"));
+}
+
 TEST_P(EndpointTest, ClosesAStalledHandshake) { EXPECT_EQ(send_raw_bytes("fed"), ""); }
 
 TEST_P(EndpointTest, SlowHandlerDoesNotCloseTheLink) {

@@ -42,6 +42,12 @@ struct OpenFile {
     return descriptor.is_open() ? absl::OkStatus() : make_error("open");
   }
 
+  // Whether the file belongs to the effective user.
+  [[nodiscard]] bool is_owned() const {
+    struct stat attributes{};
+    return fstat(descriptor.get(), &attributes) == 0 && attributes.st_uid == geteuid();
+  }
+
   // Returns zeros beyond the end of the file.
   [[nodiscard]] Result<std::vector<uint8_t>> read_bytes(uint64_t offset, size_t length) const {
     std::vector<uint8_t> bytes(length);
@@ -130,8 +136,9 @@ class RecordStorage {
         server_file_{directory / fmt::format("{:016x}", to_number(server_id))},
         shared_file_{directory / kSharedRecordFileName} {}
 
+  // Needs neither free space nor a sync if the record exists.
   Result<std::vector<uint8_t>> read_bytes(uint64_t offset, size_t length) {
-    if (!group_sync_) FEDPOOL_RETURN_IF_ERROR(open_files());
+    if (!server_file_.descriptor.is_open()) FEDPOOL_RETURN_IF_ERROR(open_files());
     return file_->read_bytes(slots_offset_ + offset, length);
   }
 
@@ -140,6 +147,19 @@ class RecordStorage {
     return sync_slots();
   }
 
+  // Moves the record to the shared file, if possible. Call it once, before the first write.
+  Status prepare_writes() {
+    FEDPOOL_RETURN_IF_ERROR(server_file_.allocate_bytes(0, kHostRecordBytes));
+    if (is_forwarded()) {
+      FEDPOOL_RETURN_IF_ERROR(sync_slots());
+    } else if (!try_copy_record()) {
+      select_slots(server_file_, 0);
+      return sync_slots();
+    }
+    return store_forwarding_records();
+  }
+
+ private:
   Status sync_slots() {
     FEDPOOL_RETURN_IF_ERROR(group_sync_->wait_for_sync(group_sync_->get_next_sync_number()));
     // A sync succeeds without the pages whose writeback has failed earlier. Linux reports that failure once to each
@@ -149,30 +169,41 @@ class RecordStorage {
                : file_->make_error("write");
   }
 
- private:
   Status open_files() {
     FEDPOOL_RETURN_IF_ERROR(open_server_file());
-    const Result<std::vector<uint8_t>> slots = server_file_.read_bytes(0, kHostRecordBytes);
+    Result<std::vector<uint8_t>> slots = server_file_.read_bytes(0, kHostRecordBytes);
     FEDPOOL_RETURN_IF_ERROR(slots.status());
-    const server::HostRecordSlot slot = server::decode_latest_slot(*slots);
-    const bool is_forwarded = slot.record == make_forwarding_record(slot.record);
-    const Status status = shared_file_.open_file();
-    // If the shared file belongs to another user, the record stays in the server's file.
-    if (is_forwarded || !absl::IsPermissionDenied(status)) {
-      FEDPOOL_RETURN_IF_ERROR(status);
-      const std::string owner = server_file_.path.filename();
-      const Result<uint64_t> region_offset = acquire_region(shared_file_, {owner.begin(), owner.end()});
-      FEDPOOL_RETURN_IF_ERROR(region_offset.status());
-      file_ = &shared_file_;
-      slots_offset_ = *region_offset + kBlockBytes;
-    }
+    server_slots_ = *std::move(slots);
+    if (!is_forwarded()) return absl::OkStatus();
+    FEDPOOL_RETURN_IF_ERROR(shared_file_.open_file());
+    return select_region();
+  }
+
+  [[nodiscard]] bool is_forwarded() const {
+    const std::string record = server::decode_latest_slot(server_slots_).record;
+    return record == make_forwarding_record(record);
+  }
+
+  // A run as root must not put the record where the owner of the server's file cannot read it. The copy also erases the
+  // record in the shared file if the operator has deleted the server's file.
+  bool try_copy_record() {
+    return server_file_.is_owned() && shared_file_.open_file().ok() && shared_file_.is_owned() &&
+           select_region().ok() && write_bytes(0, server_slots_).ok();
+  }
+
+  Status select_region() {
+    const std::string owner = server_file_.path.filename();
+    const Result<uint64_t> region_offset = acquire_region(shared_file_, {owner.begin(), owner.end()});
+    if (region_offset.ok()) select_slots(shared_file_, *region_offset + kBlockBytes);
+    return region_offset.status();
+  }
+
+  void select_slots(const OpenFile& file, uint64_t offset) {
+    file_ = &file;
+    slots_offset_ = offset;
     // Without shared memory, this process is a group by itself.
-    group_sync_.emplace(map_file_memory(file_->descriptor.get()).value_or(std::make_shared<HostMemory>()),
-                        [this] { return file_->sync_file(); });
-    if (file_ == &server_file_) return absl::OkStatus();
-    // This also erases the record in the shared file if the operator has deleted the server's file.
-    if (!is_forwarded) FEDPOOL_RETURN_IF_ERROR(write_bytes(0, *slots));
-    return store_forwarding_record(slot, is_forwarded);
+    group_sync_.emplace(map_file_memory(file.descriptor.get()).value_or(std::make_shared<HostMemory>()),
+                        [&file] { return file.sync_file(); });
   }
 
   Status open_server_file() {
@@ -190,22 +221,19 @@ class RecordStorage {
     if (acquire_with_retry(EWOULDBLOCK, [&] { return flock(server_file_.descriptor.get(), LOCK_EX | LOCK_NB); }) != 0) {
       return server_file_.make_error("lock");
     }
-    return server_file_.allocate_bytes(0, kHostRecordBytes);
+    return absl::OkStatus();
   }
 
-  // Replaces the older slot, and then erases the other one, so that later damage uncovers no outdated record. A
-  // killed process may have left `latest` in the cache.
-  [[nodiscard]] Status store_forwarding_record(const server::HostRecordSlot& latest, bool is_forwarded) const {
-    const server::HostRecordSlot forwarding{latest.sequence + (is_forwarded ? 0 : 1),
-                                            make_forwarding_record(latest.record)};
-    if (!is_forwarded) {
+  // Fills both slots, the older one first, so that later damage uncovers neither an outdated record nor none.
+  [[nodiscard]] Status store_forwarding_records() const {
+    const server::HostRecordSlot latest = server::decode_latest_slot(server_slots_);
+    server::HostRecordSlot forwarding{latest.sequence, make_forwarding_record(latest.record)};
+    for (int count = is_forwarded() ? 1 : 0; count < 2; ++count) {
+      // The other slot may be only in the cache, also after a killed process.
       if (latest.sequence != 0) FEDPOOL_RETURN_IF_ERROR(server_file_.sync_file());
+      ++forwarding.sequence;
       FEDPOOL_RETURN_IF_ERROR(server_file_.write_bytes(forwarding.get_offset(), server::encode_slot(forwarding)));
     }
-    FEDPOOL_RETURN_IF_ERROR(server_file_.sync_file());
-    if (forwarding.sequence == 1) return absl::OkStatus();
-    FEDPOOL_RETURN_IF_ERROR(
-        server_file_.write_bytes(kBlockBytes - forwarding.get_offset(), std::vector<uint8_t>(kBlockBytes)));
     return server_file_.sync_file();
   }
 
@@ -214,6 +242,7 @@ class RecordStorage {
   OpenFile shared_file_;
   const OpenFile* file_ = &server_file_;  // The one with the record.
   uint64_t slots_offset_ = 0;
+  std::vector<uint8_t> server_slots_;  // The contents of server_file_ at the start.
   std::optional<GroupSync> group_sync_;
 };
 
@@ -242,8 +271,9 @@ class HostRecordFile final : public Device {
     });
   }
 
+  // Called once, between the first read and the first write.
   Task<Status> sync() override {
-    return thread_.run_function([storage = storage_] { return storage->sync_slots(); });
+    return thread_.run_function([storage = storage_] { return storage->prepare_writes(); });
   }
 
  private:

@@ -35,13 +35,6 @@ HostRecordSlot decode_slot(ByteSpan bytes) {
   return std::ranges::equal(bytes, encode_slot(slot)) ? slot : HostRecordSlot();
 }
 
-// A killed process may have left a write in the cache. It must be durable before the other slot is overwritten.
-Task<Result<Buffer>> read_durable_slots(Device& device) {
-  Result<Buffer> slots = co_await device.read(0, kHostRecordBytes);
-  if (slots.ok()) FEDPOOL_CO_RETURN_IF_ERROR(co_await device.sync());
-  co_return slots;
-}
-
 Status make_timeout_error(std::string_view operation, Duration timeout) {
   return absl::DeadlineExceededError(fmt::format("a {} has taken more than {}", operation, format_duration(timeout)));
 }
@@ -70,18 +63,29 @@ HostRecordWriter::HostRecordWriter(Runtime& runtime, std::shared_ptr<Device> dev
 Task<proto::HostRecord> HostRecordWriter::load_record() {
   proto::HostRecord record;
   if (!device_) co_return record;
-  const Result<Buffer> slots = (co_await run_with_timeout(runtime_, kLoadTimeout, read_durable_slots(*device_)))
+  const Result<Buffer> slots = (co_await run_with_timeout(runtime_, kLoadTimeout, device_->read(0, kHostRecordBytes)))
                                    .value_or(make_timeout_error("read", kLoadTimeout));
   set_status(slots.status());
   if (!slots.ok()) co_return record;
   stored_slot_ = decode_latest_slot(*slots);
   if (!record.ParseFromString(stored_slot_.record)) record.Clear();
+  tasks_.spawn(sync_loaded_slots());
+  while (status_.ok() && !is_writable_) co_await sync_ended_.wait();
   co_return record;
+}
+
+// A killed process may have left a write in the cache. It must be durable before the other slot is overwritten.
+Task<> HostRecordWriter::sync_loaded_slots() {
+  Timer timeout(runtime_, [this] { set_status(make_timeout_error("sync", kLoadTimeout)); });
+  timeout.start_after(kLoadTimeout);
+  const Status status = co_await device_->sync();
+  is_writable_ = status.ok();
+  if (timeout.is_pending()) set_status(status);
+  sync_ended_.notify_all();
 }
 
 void HostRecordWriter::start_writes(std::function<proto::HostRecord()> make_record,
                                     std::function<void()> handle_status_change) {
-  if (!status_.ok()) return;
   make_record_ = std::move(make_record);
   handle_status_change_ = std::move(handle_status_change);
   tasks_.spawn(run_writes());
@@ -94,6 +98,7 @@ Task<> HostRecordWriter::sync_record() {
 }
 
 Task<> HostRecordWriter::run_writes() {
+  while (!is_writable_) co_await sync_ended_.wait();
   while (true) {
     const uint64_t sync_count = requested_sync_count_;
     std::string record = make_record_().SerializeAsString();

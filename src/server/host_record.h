@@ -34,10 +34,10 @@ class HostRecordWriter {
   // `device` is null if the host keeps no record.
   HostRecordWriter(Runtime& runtime, std::shared_ptr<Device> device);
 
-  // Call first. Returns an empty record if the device has no intact one, or if get_status() is an error afterwards.
+  // Call first. Returns an empty record if the device has no intact one, or cannot be read.
   Task<proto::HostRecord> load_record();
   // From now on, stores the result of `make_record` once a second if it has changed. Calls `handle_status_change` when
-  // get_status() turns into an error or back. Has no effect if load_record() has failed, because the record may belong
+  // get_status() turns into an error or back. Has no effect if the load has failed, because the record may belong
   // to another process.
   void start_writes(std::function<proto::HostRecord()> make_record, std::function<void()> handle_status_change);
   // Returns once the present result of `make_record` is durable, or get_status() is an error.
@@ -47,6 +47,7 @@ class HostRecordWriter {
   [[nodiscard]] const Status& get_status() const { return status_; }
 
  private:
+  Task<> sync_loaded_slots();
   Task<> run_writes();
   Task<> write_record(std::string record);
   void set_status(Status status);
@@ -57,6 +58,7 @@ class HostRecordWriter {
   std::function<void()> handle_status_change_;
   Status status_;
   HostRecordSlot stored_slot_;
+  bool is_writable_ = false;  // The slots have been read and synced.
   uint64_t requested_sync_count_ = 0;
   uint64_t completed_sync_count_ = 0;
   Condition sync_requested_{runtime_};

@@ -232,6 +232,23 @@ TEST_F(HostRecord, StalledSystemDiskDelaysNoWriteAndIsReportedUntilItRecovers) {
   EXPECT_FALSE(reboot_with_disk(*replicas_[0]).matched_incarnations().empty());
 }
 
+TEST_F(HostRecord, StalledSyncAtTheStartHidesNoOldDisk) {
+  const DiskImage image = copy_disk_before_write();
+  SimulatedServer& server = *replicas_[0];
+  const auto& device = server.get_host_record_device();
+  server.crash(CrashKind::kPowerLoss);
+  server.get_device().restore_image(image);
+  const uint64_t sync_count = device->get_counters().sync_count;
+  server.start();
+  ASSERT_TRUE(cluster_.wait_until([&] { return device->get_counters().sync_count > sync_count; }, 5s, 10us));
+  device->set_stalled(true);
+  ASSERT_TRUE(cluster_.wait_until([&] { return server.is_serving(); }, 15s));
+  EXPECT_TRUE(server.get_instance()->get_disk_evidence().is_rolled_back());
+  EXPECT_EQ(count_servers_without_record(), 1);
+  device->set_stalled(false);
+  EXPECT_EQ(count_servers_without_record(), 0);
+}
+
 TEST_F(HostRecord, StalledSystemDiskBlocksNoReadFromABareMajority) {
   for (SimulatedServer* server : replicas_) server->get_host_record_device()->set_stalled(true);
   cluster_.get_gateways()[0].crash();

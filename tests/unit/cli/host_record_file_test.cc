@@ -54,9 +54,10 @@ class OpenRecord {
   OpenRecord(const Path& directory, ServerId server_id)
       : device_(make_host_record_file(*runtime_, directory, directory, server_id)) {}
 
-  Result<HostRecordSlot> read_slot() {
+  Result<HostRecordSlot> read_slot(bool is_synced = true) {
     const Result<Buffer> slots = runtime_->run(device_->read(0, kHostRecordBytes));
     FEDPOOL_RETURN_IF_ERROR(slots.status());
+    if (is_synced) FEDPOOL_RETURN_IF_ERROR(runtime_->run(device_->sync()));
     return server::decode_latest_slot(*slots);
   }
 
@@ -183,7 +184,7 @@ TEST_F(HostRecordFileTest, PreviousVersionFindsEveryDiskOldAndItsRecordMigratesA
 TEST_F(HostRecordFileTest, LossOfEitherFileUncoversNoOutdatedRecord) {
   const std::vector<std::function<void()>> losses = {
       [&] { remove(server_path_); }, [&] { remove(shared_path_); },
-      [&] { write_file(server_path_, read_file(server_path_).replace(0, 1, "?")); }};
+      [&] { write_file(server_path_, read_file(server_path_).replace(0, 1, "?").replace(kBlockBytes, 1, "?")); }};
   for (const auto& lose_file : losses) {
     remove(server_path_);
     write_server_file(make_slot(5));
@@ -192,6 +193,52 @@ TEST_F(HostRecordFileTest, LossOfEitherFileUncoversNoOutdatedRecord) {
     store_slot(make_slot(9), kOtherServerId);
     EXPECT_EQ(load_slot(), HostRecordSlot());
   }
+}
+
+TEST_F(HostRecordFileTest, RecordSurvivesTheDamageOfEitherForwardingSlot) {
+  write_server_file(make_slot(5));
+  store_slot(make_slot(6));
+  for (const size_t offset : {size_t{0}, size_t{kBlockBytes}, size_t{kBlockBytes}, size_t{0}}) {
+    write_file(server_path_, read_file(server_path_).replace(offset, 1, "?"));
+    EXPECT_EQ(load_slot(), make_slot(6)) << "offset=" << offset;
+  }
+}
+
+TEST_F(HostRecordFileTest, ReadNeedsNoSync) {
+  write_server_file(make_slot(5));
+  for (const bool is_migrated : {false, true}) {
+    handle_sync = [&](int) {
+      ADD_FAILURE() << "is_migrated=" << is_migrated;
+      return 0;
+    };
+    EXPECT_EQ(OpenRecord(directory_, kServerId).read_slot(/*is_synced=*/false).value(), make_slot(5));
+    handle_sync = nullptr;
+    EXPECT_EQ(load_slot(), make_slot(5));
+  }
+}
+
+TEST_F(HostRecordFileTest, RecordStaysInTheServerFileIfTheSharedFileFails) {
+  write_server_file(make_slot(5));
+  handle_sync = [&](int descriptor) {
+    errno = ENOSPC;
+    return equivalent(Path(fmt::format("/proc/self/fd/{}", descriptor)), server_path_) ? 0 : -1;
+  };
+  store_slot(make_slot(6));
+  EXPECT_EQ(server::decode_latest_slot(to_bytes(read_file(server_path_))), make_slot(6));
+  handle_sync = nullptr;
+  EXPECT_EQ(load_slot(), make_slot(6));
+}
+
+TEST_F(HostRecordFileTest, RootKeepsTheRecordInTheFileOfAnotherUser) {
+  constexpr uid_t kOtherUserId = 65534;
+  write_server_file(make_slot(5));
+  if (chown(server_path_.c_str(), kOtherUserId, kOtherUserId) != 0) {
+    ASSERT_EQ(std::getenv("CI"), nullptr) << "no test may be skipped while CI is set";
+    GTEST_SKIP() << "requires root";
+  }
+  store_slot(make_slot(6));
+  EXPECT_EQ(server::decode_latest_slot(to_bytes(read_file(server_path_))), make_slot(6));
+  EXPECT_FALSE(exists(shared_path_));
 }
 
 TEST_F(HostRecordFileTest, FailedSyncFailsTheWrite) {

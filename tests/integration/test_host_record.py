@@ -123,14 +123,16 @@ def test_value_that_was_read_from_a_bare_majority_survives_an_old_disk(fleet: Fl
     # That connection takes the shard over, and the writer needs a write quorum to take it back.
     assert write_blocks(writer, 1, [BLOCK_BYTES]) == {BLOCK_BYTES: 1}
     copy = copy_running_disk(fleet, replica_b)
-    fleet.kill_processes(*set(fleet.list_server_names()) - {replica_b, replica_c})
+    other_names = set(fleet.list_server_names()) - {replica_b, replica_c}
+    # A gateway sends no write once it has seen the links to a write quorum close.
+    fleet.pause_processes(*other_names)
     block = make_block(2, 0)
     writer.aio_pwrite(block, 0)
     wait_until(
         lambda: all(block in fleet.get_device_path(name).read_bytes() for name in (replica_b, replica_c)),
         "the write to reach two replicas",
     )
-    fleet.kill_processes("gateway")
+    fleet.kill_processes("gateway", *other_names)
     assert read_blocks(reader, [0]) == {0: 2}
 
     fleet.cut_power(replica_b, replica_c, "reader")

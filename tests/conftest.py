@@ -1,8 +1,9 @@
 """FEDPOOL_BINARY selects the binary under test (default: build/test/fedpool)."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -15,6 +16,15 @@ def pytest_configure() -> None:
     """No process that a test starts, also without the harness, may use the host's default directory."""
     for name in ("FEDPOOL_HOST_RECORD_DIR", "XDG_CACHE_HOME", "XDG_STATE_HOME"):
         os.environ[name] = get_host_record_directory()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport() -> Generator[None, Any, None]:
+    """If the variable CI is set, a test that lacks a privilege or a program fails instead of being skipped."""
+    report = (yield).get_result()
+    if os.environ.get("CI") and report.skipped and not hasattr(report, "wasxfail"):
+        report.outcome = "failed"
+        report.longrepr = f"no test may be skipped while CI is set: {report.longrepr}"
 
 
 @pytest.fixture(scope="session")

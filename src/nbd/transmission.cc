@@ -38,6 +38,7 @@ bool is_write(const Request& request) {
 
 TimePoint get_grace_end_time(TimePoint open_time, TimePoint completion_time) {
   if (FEDPOOL_PLANTED_BUG("nbd.no_grace_period")) return TimePoint::min();
+  if (FEDPOOL_PLANTED_BUG("nbd.endless_grace_period")) return TimePoint::max();
   return std::max(open_time, completion_time) + kDisconnectGracePeriod;
 }
 

@@ -47,7 +47,8 @@ class Transmission final : private client::RequestOrigin {
                                      std::optional<Duration> timeout) const override;
   [[nodiscard]] Duration get_confirmation_wait() const override { return prober_.get_wait_duration(); }
   [[nodiscard]] bool is_superseded(uint64_t conflict_number) const override {
-    return has_later_connection_ && !prober_.has_proof(conflict_number);
+    return has_later_connection_ && !prober_.has_proof(conflict_number) &&
+           !FEDPOOL_PLANTED_BUG("nbd.ignore_later_write");
   }
   [[nodiscard]] bool is_abandoned(uint64_t fence_number, TimePoint time) const override;
   [[nodiscard]] std::string_view get_client_name() const override { return client_name_; }

@@ -57,7 +57,7 @@ def test_repair_ends_although_an_unsettled_block_is_corrupt(loopback_fleet: Flee
     fleet.kill_processes("gateway", survivor, absent)
     with fleet.get_device_path(survivor).open("r+b") as file, mmap.mmap(file.fileno(), 0) as device:
         if (offset := device.find(make_block(1, 0))) < 0:
-            pytest.skip("a hedge has sent the block to the standby instead")
+            pytest.xfail("a hedge has sent the block to the standby instead")
         device[offset + 2000] ^= 0xFF
     fleet.start_processes(survivor)
 

@@ -85,7 +85,7 @@ else()
   add_planted_bug_test(many_gateways "unavailable despite a standby" fence_without_turn)
   add_planted_bug_test(
     connections "not linearizable"
-    nbd.skip_probe nbd.ignore_close nbd.ignore_later_read nbd.overtake_closed_connection
+    nbd.skip_probe nbd.ignore_close nbd.ignore_later_read nbd.ignore_later_write nbd.overtake_closed_connection
     nbd.no_grace_period nbd.complete_abandoned_write)
   add_planted_bug_test(guests "not linearizable" writer.repeat_without_check writer.ignore_migration
                        writer.register_once)

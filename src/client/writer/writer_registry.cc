@@ -99,6 +99,7 @@ std::optional<SuspectVersions> WriterRegistry::find_later_writes(const RequestOr
                                                                  uint64_t conflict_number) const {
   std::optional<SuspectVersions> versions;
   foreign_writes_.find_suspects(origin, /*fence_number=*/0, versions);
+  if (FEDPOOL_PLANTED_BUG("nbd.ignore_later_write")) return versions;
   const TimePoint other_time = origin.get_id() == origin_id_ ? other_origin_time_ : origin_time_;
   if (conflict_number != 0 && origin.is_abandoned(conflict_number, other_time))
     local_writes_.find_suspects(origin, conflict_number, versions);

@@ -18,6 +18,19 @@ void LogMonitor::attach_server(SimulatedServer& server) {
   });
 }
 
+void LogMonitor::permit_rebuild(consensus::GroupId group_id) {
+  std::set<ServerId>& unknown_voter_ids = unknown_voters_by_recovered_group_[group_id];
+  if (!logs_.contains(group_id)) return;
+  for (const proto::ServerRef& voter : consensus::list_voters(get_committed_config(group_id))) {
+    // No search can ask a server of which no running one has a record. Each running server has its own.
+    const bool is_known = std::ranges::any_of(servers_, [&](const SimulatedServer* server) {
+      return server->get_instance() != nullptr &&
+             server->get_instance()->get_membership().find_server(get_server_id(voter));
+    });
+    if (!is_known) unknown_voter_ids.insert(get_server_id(voter));
+  }
+}
+
 std::vector<consensus::GroupId> LogMonitor::list_groups() const {
   std::vector<consensus::GroupId> group_ids;
   group_ids.reserve(logs_.size());
@@ -56,23 +69,17 @@ void LogMonitor::check_commit(SimulatedServer& server, const consensus::Group& g
     const auto other_entry = other.hash_by_index.find(index);
     if (other_generation.recreation_count != generation.recreation_count ||
         (other_entry != other.hash_by_index.end() && other_entry->second != hash)) {
-      check_condition(recovered_group_ids_.contains(group.get_id()) &&
-                          check_majority_lost(other_generation < generation ? other : log, server),
+      const auto recovery = unknown_voters_by_recovered_group_.find(group.get_id());
+      check_condition(recovery != unknown_voters_by_recovered_group_.end() &&
+                          check_majority_lost(other_generation < generation ? other : log, recovery->second),
                       "replaced intact log");
     }
   }
 }
 
-bool LogMonitor::check_majority_lost(CommittedLog& log, const SimulatedServer& committer) const {
+bool LogMonitor::check_majority_lost(CommittedLog& log, const std::set<ServerId>& unknown_voter_ids) const {
   const auto is_retained = [&](ServerId server_id) {
-    // No search can ask a stopped server of which the survivors have never heard.
-    const bool is_running = std::ranges::any_of(servers_, [&](const SimulatedServer* server) {
-      return server->get_instance() != nullptr && get_server_id(server->get_instance()->get_ref()) == server_id;
-    });
-    if (!is_running && committer.get_instance() != nullptr &&
-        !committer.get_instance()->get_membership().find_server(server_id)) {
-      return false;
-    }
+    if (unknown_voter_ids.contains(server_id)) return false;
     return std::ranges::none_of(servers_, [&](const SimulatedServer* server) {
       return server->get_instance() != nullptr && server->get_instance()->get_membership().is_removed(server_id);
     });

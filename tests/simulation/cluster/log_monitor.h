@@ -9,7 +9,7 @@ namespace fedpool::simulation {
 
 // Checks every Raft group for forks: each term has one leader, and all replicas apply the same entry at each index.
 // A group may discard commits only if its latest committed config has a single voter, or a confirmed recovery plan
-// lists it and its majority was servers that are removed, or stopped and unknown to the survivors.
+// lists it and its majority was servers that are removed, or that no running server knew at the confirmation.
 class LogMonitor {
  public:
   // A disk at a time when its server was the only voter of a group.
@@ -22,7 +22,7 @@ class LogMonitor {
   // Call it before `server` starts. Both must stay at their addresses.
   void attach_server(SimulatedServer& server);
 
-  void permit_rebuild(consensus::GroupId group_id) { recovered_group_ids_.insert(group_id); }
+  void permit_rebuild(consensus::GroupId group_id);
 
   // Returns every group that has committed an entry.
   [[nodiscard]] std::vector<consensus::GroupId> list_groups() const;
@@ -48,10 +48,10 @@ class LogMonitor {
   };
 
   void check_commit(SimulatedServer& server, const consensus::Group& group, const proto::RaftEntry& entry);
-  bool check_majority_lost(CommittedLog& log, const SimulatedServer& committer) const;
+  bool check_majority_lost(CommittedLog& log, const std::set<ServerId>& unknown_voter_ids) const;
 
   std::vector<const SimulatedServer*> servers_;
-  std::set<consensus::GroupId> recovered_group_ids_;
+  std::map<consensus::GroupId, std::set<ServerId>> unknown_voters_by_recovered_group_;
   std::map<consensus::GroupId, std::map<Generation, CommittedLog>> logs_;
   std::map<std::pair<consensus::GroupId, uint64_t>, ServerId> leader_by_term_;
   std::vector<SoleVoterImage> sole_voter_images_;

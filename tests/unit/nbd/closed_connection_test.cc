@@ -1,4 +1,5 @@
 #include "base/task_scope.h"
+#include "simulation/runtime/planted_bug.h"
 #include "unit/nbd/server_fixture.h"
 
 namespace fedpool::nbd {
@@ -63,6 +64,14 @@ TEST_F(ClosedConnectionTest, DelayedCloseAfterDisconnectRequestStartsNoGracePeri
   ++volume.fence_count;
   heal_after(30s);
   EXPECT_EQ(volume.content[0], 0);
+}
+
+TEST_F(ClosedConnectionTest, DetectsAnEndlessGracePeriod) {
+  const auto planted_bug = simulation::enable_planted_bug("nbd.endless_grace_period");
+  abandon_write_in_partition(true);
+  ++volume.fence_count;
+  heal_after(30s);
+  EXPECT_EQ(volume.content[0], 'x');
 }
 
 TEST_F(ClosedConnectionTest, DelayedCloseAfterDisconnectRequestDoesNotProlongTheGracePeriod) {

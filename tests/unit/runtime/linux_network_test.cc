@@ -93,7 +93,10 @@ TEST_F(LinuxNetworkTest, ReportsARefusedConnection) {
 struct AbstractSocketTest : LinuxNetworkTest {
   static bool try_run_as_other_user(const std::function<void()>& function) {
     constexpr uid_t kOtherUserId = 65534;
-    if (geteuid() != 0 || seteuid(kOtherUserId) != 0) return false;
+    if (geteuid() != 0 || seteuid(kOtherUserId) != 0) {
+      EXPECT_EQ(std::getenv("CI"), nullptr) << "no test may be skipped while CI is set";
+      return false;
+    }
     function();
     EXPECT_EQ(seteuid(0), 0);
     return true;

@@ -183,7 +183,7 @@ as a history that is not linearizable, as a changed snapshot, and as an unreadab
 | `remove_all_but_one_copy` on four racks waited for the removal of two disks that earlier faults had erased. | A [known limit](../docs/guarantees.md#known-limits). The recovery succeeded after `server remove` with their IDs. |
 | The same fault on six racks with five copies expected an unavailable pool after its recovery. | The check, which assumes that the survivors are a majority. Snapshots now meet recoveries in the schedules of `test_host_histories.py`, which require reads and a pool that is not healthy. |
 | Seed 7111 of `test_history` on seven racks reported an overcommit of the server that `lower_declared_iops` had restarted. | Probably the check, whose message has no values: the fault lowers the monitor's limit before the restart. In 2,305 polls during 24 such restarts, 43 still advertised the former IOPS, and none had granted more than it advertised. The monitor now accepts the former IOPS until 2 s after the first listing with the new ones, the fault requires such a listing, and the message has the values. |
-| With no snapshot space left and two gateways that write, 14 of 18 writes that timed out returned `EIO`, not `ENOSPC`. **Open.** | They ended while their gateway renewed its fence. Most also overlapped a fault. |
+| With no snapshot space left and two gateways that write, 14 of 18 writes that timed out returned `EIO`, not `ENOSPC`. [Fixed](bugs/space_accounting/snapshot-shortage-returns-eio.md) in 0.6.0. | They ended while their gateway renewed its fence. Most also overlapped a fault. |
 
 Twice in several hundred commands, `snapshot create` failed because gateways kept taking the volume from each other.
 

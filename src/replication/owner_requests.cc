@@ -505,6 +505,7 @@ Task<Result<proto::FenceRequest::Response>> serve_fence(Member& member, proto::F
   response.set_tail(encode_extents(*tail));
   response.set_has_control_block(member.get_context().store.get_summary(member.get_object_id(volume_id)).end_block >
                                  kControlBlockIndex);
+  response.set_lacks_snapshot_space(member.lacks_snapshot_space());
   // A standby discards versions under a newer config.
   if (attach_newer_config(member, request.config(), response)) response.set_is_granted(false);
   co_return response;

@@ -82,7 +82,10 @@ History::History(OwnershipPtr ownership, SettledReader read_settled, Condition& 
   ownership_->reserve_tail_for_history();
 }
 
-void History::resume_history(ExtentList tail) { tasks_.spawn(run_tail_task(std::move(tail))); }
+void History::resume_history(ExtentList tail) {
+  is_loading_control_ = true;
+  tasks_.spawn(run_tail_task(std::move(tail)));
+}
 
 bool History::is_busy() const {
   if (FEDPOOL_PLANTED_BUG("snapshot.handover_ignores_queue")) return false;
@@ -91,7 +94,7 @@ bool History::is_busy() const {
 
 bool History::lacks_space() const {
   const MemberSet members = ownership_->get_members_without_snapshot_space();
-  return members.any() && !control_.list_write_cuts().empty() && !ownership_->has_ended() &&
+  return members.any() && (is_loading_control_ || !control_.list_write_cuts().empty()) && !ownership_->has_ended() &&
          (members & ~ownership_->get_route().find_unreachable(kUnreachableSilence)).any();
 }
 
@@ -152,6 +155,7 @@ Task<> History::run_write_task(std::unique_ptr<QueuedWrite> write, std::optional
 Task<> History::run_tail_task(ExtentList tail) {
   const Turn turn(*this, /*is_exclusive=*/true);
   if (!co_await repeat_until_success([this] { return load_control(); })) co_return;
+  is_loading_control_ = false;
   if (!co_await repeat_until_success([&] { return preserve_tail(tail); })) co_return;
   ownership_->release_tail();
 }

@@ -62,7 +62,7 @@ class History {
   }
   // Whether the queue is not empty, and can make progress.
   [[nodiscard]] bool is_busy() const;
-  // Whether a further write could exceed the allowance of a replica.
+  // Whether a further write could exceed the allowance of a replica. An unread control block may have a cut.
   [[nodiscard]] bool lacks_space() const;
   // Asks those replicas again, and returns within kSpacePollInterval.
   Task<> poll_space();
@@ -119,6 +119,7 @@ class History {
   size_t exclusive_count_ = 0;
   std::optional<std::pair<Version, replication::ControlBlock>> control_replacement_;
   uint64_t released_revision_ = 0;  // See release_cuts().
+  bool is_loading_control_ = false;
   bool is_control_lost_ = false;
   bool is_draining_ = false;
   Ownership::Wakeup queue_advanced_{*ownership_};

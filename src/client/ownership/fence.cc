@@ -146,6 +146,7 @@ class FenceRound {
       state_.commit_state.merge(response->commit_state());
       if (tail.empty() && !response->has_unstored_exceptions()) stored_states_[index].merge(response->commit_state());
       result_.has_control_block |= response->has_control_block();
+      ownership_.get_members_without_snapshot_space()[index] = response->lacks_snapshot_space();
       if (tail.empty()) merge_fence_marks(index, *response);
       result_.owner_start_epochs[index] = response->owner_start_epoch();
       if (tail.empty()) is_current = response->is_current();

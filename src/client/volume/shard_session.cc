@@ -72,6 +72,10 @@ Status make_migration_error() {
       "a guest has migrated while this one had no gateway, and may have completed the same write");
 }
 
+Status make_snapshot_space_error(uint32_t shard_index) {
+  return absl::ResourceExhaustedError(fmt::format("the snapshots of shard {} have no free space", shard_index));
+}
+
 Status make_replacement_error(const ShardWrite& write) {
   FEDPOOL_COVER("writer.replaced_write_refused");
   if (write.request == nullptr)
@@ -224,6 +228,8 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
   const uint64_t begin_byte = write.blocks.begin * kBlockBytes + write.first_byte;
   const uint64_t end_byte = write.data.empty() ? write.blocks.end * kBlockBytes : begin_byte + write.data.size();
   const bool is_tenant_write = !write.is_flattening && options.rollback_id == 0;
+  // The manager has reserved what a rollback adds to the slots.
+  const bool needs_snapshot_space = !write.data.empty() && options.rollback_id == 0;
   const bool reads_blocks = write.is_partial() || write.is_flattening;
   PersistentWriter* const persistent = write.request != nullptr ? &write.request->get_writer() : nullptr;
   const uint64_t writer_id = get_writer_id(persistent);
@@ -243,16 +249,14 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!lock && !lock.emplace(gateway.runtime, write_locks_, origin, begin_byte, end_byte, merge_offer).is_granted()) {
       co_await wait_for_lock(*lock, options);
       if (lock->is_overwritten()) co_return absl::OkStatus();
-      if (!lock->is_granted())
-        co_return absl::DeadlineExceededError("an earlier write of the same block has not completed");
+      if (!lock->is_granted()) co_return make_lock_error();
     }
     if (is_tenant_write && lacks_claim(origin))
       FEDPOOL_CO_RETURN_IF_ERROR(co_await epochs_.get_claim()->acquire_volume(origin, options.deadline));
     if (!is_write_quorum_reachable()) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await measure_failover(options, wait_for_write_quorum(options.deadline)));
     }
-    // The manager has reserved what a rollback adds to the slots.
-    if (!write.data.empty() && options.rollback_id == 0 && lacks_snapshot_space()) {
+    if (needs_snapshot_space && has_snapshot_shortage_) {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_snapshot_space(options.deadline));
     }
     if (!throttle_.has_capacity()) FEDPOOL_CO_RETURN_IF_ERROR(co_await wait_for_throttle(options.deadline));
@@ -266,6 +270,11 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (!admission.ok()) co_return admission.status();
     std::optional<ScopedIncrement> extension;
     if (was_proof_late) extension.emplace(epochs_.extend_epoch());
+    // Only the control block shows whether the shortage of a member concerns this volume.
+    if (needs_snapshot_space && lacks_snapshot_space() &&
+        absl::IsCancelled(co_await History::Turn(open_history(), /*is_exclusive=*/false).wait(options.deadline))) {
+      continue;
+    }
     // The source of a migration must not even register, because its destination would no longer be the only writer.
     if (may_have_migrated(write, *admission->ownership)) co_return make_migration_error();
     if (!write.is_flattening && needs_registration(*admission->ownership, persistent)) {
@@ -341,6 +350,10 @@ Task<Status> ShardSession::write_blocks(ShardWrite write, RequestOptions options
     if (may_be_stored && !can_send_again(sent, *admission->ownership)) {
       FEDPOOL_COVER("client.write_conflict");
       co_return absl::AbortedError("another gateway wrote the same block; the outcome of the write is unknown");
+    }
+    if (needs_snapshot_space && lacks_snapshot_space()) {
+      has_snapshot_shortage_ = true;
+      continue;
     }
     if (may_be_stored) FEDPOOL_COVER("client.write_sent_again");
     if (reads_blocks) {
@@ -560,18 +573,22 @@ Task<Status> ShardSession::wait_for_snapshot_space(TimePoint deadline) {
   FEDPOOL_COVER("snapshot.allowance_exhausted");
   const Runtime& runtime = locator_.get_pool().gateway.runtime;
   const Mutex::Guard lock = co_await snapshot_space_queue_.lock();
-  do {
-    // A new epoch knows of the shortage once its history has read the control block.
+  while (has_snapshot_shortage_) {
     const Result<EpochController::Admission> admission = co_await epochs_.admit_request(deadline, /*is_write=*/true);
     if (absl::IsDeadlineExceeded(admission.status())) break;
     if (!admission.ok()) co_return admission.status();
     History& history = open_history();
-    if (!(co_await History::Turn(history, /*is_exclusive=*/false).wait(deadline + kSpacePollInterval)).ok()) continue;
-    if (!history.lacks_space()) co_return absl::OkStatus();
-    if (runtime.get_time() < deadline) co_await history.poll_space();
-  } while (runtime.get_time() < deadline);
-  co_return absl::ResourceExhaustedError(
-      fmt::format("the snapshots of shard {} have no free space", locator_.get_route()->get_config().shard_index()));
+    if ((co_await History::Turn(history, /*is_exclusive=*/false).wait(deadline + kSpacePollInterval)).ok())
+      has_snapshot_shortage_ = history.lacks_space();
+    if (runtime.get_time() >= deadline) break;
+    if (history.lacks_space()) co_await history.poll_space();
+  }
+  co_return has_snapshot_shortage_ ? make_snapshot_space_error(get_shard_index()) : absl::OkStatus();
+}
+
+Status ShardSession::make_lock_error() const {
+  if (has_snapshot_shortage_) return make_snapshot_space_error(get_shard_index());
+  return absl::DeadlineExceededError("an earlier write of the same block has not completed");
 }
 
 Task<Status> ShardSession::wait_for_tail_capacity(Ownership& ownership, RequestOptions& options) {

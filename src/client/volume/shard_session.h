@@ -144,6 +144,8 @@ class ShardSession {
   [[nodiscard]] bool lacks_snapshot_space() const;
   // Returns, in FIFO order, once the allowances have grown or a snapshot is gone. Fails with kResourceExhausted.
   Task<Status> wait_for_snapshot_space(TimePoint deadline);
+  // For a write that has timed out behind an earlier one of the same block.
+  [[nodiscard]] Status make_lock_error() const;
   // Returns, in FIFO order, once the epoch has tail capacity or has ended.
   Task<Status> wait_for_tail_capacity(Ownership& ownership, RequestOptions& options);
 
@@ -161,6 +163,7 @@ class ShardSession {
   Mutex write_quorum_queue_{locator_.get_pool().gateway.runtime};
   size_t queued_write_count_ = 0;
   Mutex snapshot_space_queue_{locator_.get_pool().gateway.runtime};
+  bool has_snapshot_shortage_ = false;  // As of the last check. It outlasts the epoch, as the shortage does.
   Mutex tail_queue_{locator_.get_pool().gateway.runtime};
   size_t tail_waiter_count_ = 0;
   WriteThrottle throttle_{locator_.get_pool().gateway.runtime};

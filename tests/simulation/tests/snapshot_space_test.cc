@@ -255,6 +255,35 @@ class SoldOutSnapshotSpace : public SnapshotSpace {
   client::Volume& volume = *cluster.run_task(gateway.open_volume("db", "disk")).value();
 };
 
+TEST_F(SoldOutSnapshotSpace, StopsAWriteThatWaitsForItsFence) {
+  SimulatedGateway& reader = cluster.add_gateway();
+  const Buffer data = Buffer::copy_from(std::vector<uint8_t>(kWriteBytes, 2));
+  Status status;
+  for (uint64_t offset = 0; offset < kVolumeBytes && status.ok(); offset += kWriteBytes) {
+    ASSERT_OK(cluster.run_task(reader.read("db", "disk", offset, kWriteBytes)));
+    status = cluster.run_task(volume.write(offset, data, connection));
+  }
+  EXPECT_THAT(status, has_error(StatusCode::kResourceExhausted, "snapshots of shard"));
+  EXPECT_LE(get_max_excess_bytes(), 2 * kWriteBytes);
+  EXPECT_OK(fill_volume("other", 1));
+}
+
+TEST_F(SoldOutSnapshotSpace, FailsAllWritesOfTwoGatewaysWithTheSameError) {
+  trim_volume();
+  const std::array gateways{&gateway, &cluster.add_gateway()};
+  size_t pending_count = 0;
+  for (size_t index = 0; index < 32; ++index, cluster.advance_time(index % 8 * 1ms)) {
+    SimulatedGateway* writer = gateways[index % 2];
+    ++pending_count;
+    writer->get_tasks().spawn([&, writer, offset = index / 16 * kBlockBytes]() -> Task<> {
+      EXPECT_THAT(co_await writer->write("db", "disk", offset, Buffer::copy_from(make_block(2))),
+                  has_error(StatusCode::kResourceExhausted, "snapshots of shard"));
+      --pending_count;
+    });
+  }
+  EXPECT_TRUE(cluster.wait_until([&] { return pending_count == 0; }, 30s));
+}
+
 TEST_F(SoldOutSnapshotSpace, IsNotNeededForARollbackToTheNewestSnapshot) {
   trim_volume();
   ASSERT_OK(start_rollback(1));

@@ -58,8 +58,9 @@ cannot store a block again. All examined seeds have one of these causes:
 | a21da2c5: a synchronization releases the settled writes of earlier epochs | 3 |
 
 The rows ran on different commits of the other code, and the differences are within the noise. Each attempt changes rules on which safety
-depends, so all three are withdrawn. A fix needs two operations in the store: a rewrite that shares the blocks of the version that it
-repeats, and the rollback of an aborted write.
+depends, so all three are withdrawn. In 0.6.0 a replica [stores a rewrite as a link](bugs/space_accounting/interrupted-settlements-fill-undo-space.md),
+which removes the second and the fourth cause. The other two remain: a member that lacks a version needs space for it, and setting that
+aside for every grant would sell less.
 
 ## The reserve
 
@@ -98,6 +99,13 @@ With 224 bytes per object, a disk of 32 MiB accepted 378 instead of 479 volumes,
 Two thresholds and the count of seal records are gone. One case remains: a member whose map is 7/8 full, and whose peers have admitted more
 seals or longer tails than it has reserved, refuses that seal. A list of incomplete blocks is not part of the allowance either. The member then moves, but a read that needs it for a majority fails until then.
 
+Two further options were examined for 0.6.0, on paper only:
+
+| Option | Verdict |
+|---|---|
+| Charge each uncommitted write for its part of a seal | It bounds the member's own tails. The seal lists those of its peers too, which it never admitted, so the case remains. |
+| Store a seal without its list of reported extents | It has a fixed size, but aborts nothing: a failed write on the absent member could again hide its block or take effect late. |
+
 ## Cost
 
 Simulated with `slo_benchmark`. The seed also draws the failed server, so the runs of `three_racks` are paired by the lower bound of the
@@ -112,3 +120,7 @@ repair time, which follows that server's data. The later runs had 0.5% for both 
 
 Where the repair does not fit, writes failed before too (longest request 27 to 29 s), but later: these disks are only a third full, and
 standbys used the rest. No reserve replaces that, short of selling under 90%. Such a pool is degraded, and its rack needs a server.
+
+No admission rule avoids that at the same sales. With as many racks as copies, each write needs a copy in the rack that has lost a server,
+and that rack has sold more than it still has. Its servers cannot tell a future in which the tenants leave their grants empty from one in
+which they fill them. The first allows the write; in the second, storing it fails a write within another grant, or drops an acknowledged copy.

@@ -28,7 +28,7 @@ All figures are simulated.
 | 910089807 | `damaged_blocks` | [A group that outlived its pool](bugs/deletion_guard/deleted-pool-keeps-its-group.md) |
 | 910104939 | `clones` | `volume flatten` reported a block as unreadable 12 s after its repair, from an attempt that was waiting for its backoff. A report now starts the next attempt. It has no directed test. |
 | 910115982 | Default | **Open.** The status says unavailable, but reads succeed. The only replica has been renamed to the name of a silent voter, and no voter answers. The directory has no leader either. A directed test with only the first two conditions passed. |
-| 910109520 | `clones` | **Open.** `ENOSPC` without shared undo space: a restarted member keeps 192 KiB retained, apparently of an idle volume whose watermark it has missed. |
+| 910109520 | `clones` | `ENOSPC` without shared undo space: a restarted member keeps 192 KiB retained, apparently of an idle volume [whose watermark it has missed](bugs/space_accounting/restarted-replica-misses-watermark.md). |
 
 Two failures are waits and reports that the guarantees allow, but the checker does not. It is unchanged, so such seeds still count as failed.
 

@@ -12,6 +12,7 @@
 #include "replication/config_transitions.h"
 #include "replication/epoch.h"
 #include "replication/member_identity.h"
+#include "replication/rewrite_storage.h"
 #include "replication/wire.h"
 
 namespace fedpool::replication {
@@ -371,11 +372,11 @@ Task<Status> Member::write_blocks(store::BlockWrite&& write, bool has_reservatio
     state->recorded_addresses = *addresses;
     write.is_deferrable = false;  // A fence may have started to wait meanwhile.
   }
-  market::SpaceBudget::Reservation reservation;
-  if (!has_reservation) FEDPOOL_CO_RETURN_IF_ERROR(co_await context_.space.reserve_space(write, reservation));
   const Version version = write.version;
   const BlockRange blocks = write.blocks;
-  Status status = co_await context_.store.write_blocks(std::move(write));
+  Task<Status> operation = has_reservation ? context_.store.write_blocks(std::move(write))
+                                           : store_rewrite(context_.store, context_.space, std::move(write));
+  Status status = co_await operation;
   slot_counter_.record_write(volume_id, blocks);
   // The watermark may have passed the write meanwhile, and no later one need follow.
   const VersionRange committed = store::get_committed_versions(state->commit_state.get_watermark());

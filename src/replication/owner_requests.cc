@@ -200,10 +200,13 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
       member.needs_seal_record(member.get_volume_state(header.volume_id)->commit_state)) {
     co_return member.is_standby() ? ReplyStatus::kOverloaded : ReplyStatus::kNoSpace;
   }
-  // The reservation covers all pieces, so that a refused write leaves nothing behind.
+  // The reservation covers all pieces, so that a refused write leaves nothing behind. The pieces of a rewrite reserve
+  // their own space, because they may need none.
+  const bool is_rewrite =
+      write.priority == store::WritePriority::kRecovery && !write.data.empty() && !member.is_standby();
   market::SpaceBudget::Reservation reservation;
   market::SpaceBudget& space = member.get_context().space;
-  if (!space.try_reserve_space(write, reservation) &&
+  if (!is_rewrite && !space.try_reserve_space(write, reservation) &&
       !(co_await space.reserve_space(write, reservation, get_standby_use(member, header))).ok()) {
     if (member.is_standby()) co_return ReplyStatus::kOverloaded;  // A hand-off frees space.
     co_return write.priority == store::WritePriority::kPipelined ? ReplyStatus::kTailTooLong : ReplyStatus::kNoSpace;
@@ -227,7 +230,7 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
     std::optional<store::BlockWrite> slice;
     store::BlockWrite& part = piece == header.blocks ? write : slice.emplace(slice_write(write, piece));
     if (has_data) part.handle_durable = [&] { permit->reset(); };
-    Status status = co_await member.write_blocks(std::move(part), /*has_reservation=*/true);
+    Status status = co_await member.write_blocks(std::move(part), /*has_reservation=*/!is_rewrite);
     // A write on a failing device may be found complete after the restart.
     may_be_stored |= !absl::IsResourceExhausted(status) && !absl::IsNotFound(status);
     co_return status;
@@ -235,7 +238,8 @@ Task<ReplyStatus> serve_write(Member& member, Request& request, std::optional<Ti
   Task<Status> operation =
       has_data ? store.run_pieces(get_io_class(header), header.blocks, write_piece) : write_piece(header.blocks);
   const Status status = co_await operation;
-  if (!status.ok() && may_be_stored) co_return ReplyStatus::kFailed;
+  if (!status.ok() && may_be_stored && !(is_rewrite && absl::IsResourceExhausted(status)))
+    co_return ReplyStatus::kFailed;
   co_return absl::IsCancelled(status) ? check_epoch(member, header) : to_reply_status(status);
 }
 

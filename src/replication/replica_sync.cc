@@ -135,8 +135,18 @@ class SyncPass {
       FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.sync_range({0, std::max(end_block, local_end_block)}));
       if (volume.get_postponed_status().ok()) FEDPOOL_CO_RETURN_IF_ERROR(co_await volume.sync_prior_versions());
       postponed_status.Update(volume.get_postponed_status());
+      release_committed_versions(volume_id);
     }
     co_return postponed_status;
+  }
+
+  // The owner of an idle volume does not repeat a watermark that this replica has missed.
+  void release_committed_versions(VolumeId volume_id) {
+    if (member_.is_deleted(volume_id)) return;
+    const VolumeState& state = *member_.get_volume_state(volume_id);
+    if (state.has_unstored_exceptions()) return;
+    member_.get_context().store.release_versions(member_.get_object_id(volume_id),
+                                                 store::get_committed_versions(state.commit_state.get_watermark()));
   }
 
   Member& member_;

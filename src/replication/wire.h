@@ -37,7 +37,7 @@ enum class ReplyStatus : uint8_t {
   kOverloaded,
   kNoSpace,
   kCorrupt,
-  kFailed,       // The only failure after which a write may be stored, in whole or in part.
+  kFailed,       // The only failure after which a write without kRewrite may be stored, in whole or in part.
   kTailTooLong,  // A replica has no undo space for the write until the watermark advances.
   kNoSource,     // The member lacks a version to which a link refers, or its copy may be corrupt.
 };

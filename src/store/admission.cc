@@ -41,7 +41,11 @@ uint64_t count_occupied_blocks(const WriteRecord& write, const UndoLog& undo_log
                                   ? extent.has_data() && !write.is_reversible
                                   : (extent.version == write.version && write.is_reversible) ||
                                         !undo_log.has_replacement(extent.version, extent.blocks);
-    if (frees_blocks) block_count -= extent.blocks.size();
+    if (frees_blocks) {
+      block_count -= extent.blocks.size();
+    } else if (write.is_link && write.replaces(extent.version)) {
+      block_count -= undo_log.count_duplicates(extent, [](const UndoEntry&) { return true; });
+    }
   }
   return block_count;
 }

@@ -32,6 +32,30 @@ int64_t count_uncommitted_blocks(const UndoRecord& record) {
   return is_short_write ? static_cast<int64_t>(record.blocks.size()) : 0;
 }
 
+struct UndoCounts {
+  int64_t retained = 0;
+  int64_t uncommitted = 0;
+};
+
+// Returns the blocks that `entry` adds to the selected entries of `log`. Each rewrite of a block by a link retains the
+// same device block again, which counts only once.
+UndoCounts count_added_blocks(const UndoEntry& entry, const UndoLog& log,
+                              absl::FunctionRef<bool(const UndoEntry&)> is_selected) {
+  UndoCounts counts{static_cast<int64_t>(entry.count_data_blocks()), count_uncommitted_blocks(entry)};
+  if (!log.may_have_duplicates()) return counts;
+  const auto is_uncommitted = [&](const UndoEntry& other) {
+    return count_uncommitted_blocks(other) > 0 && is_selected(other);
+  };
+  entry.extents.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
+    const auto duplicate_count = static_cast<int64_t>(log.count_duplicates(extent, is_selected));
+    counts.retained -= duplicate_count;
+    if (duplicate_count > 0 && count_uncommitted_blocks(entry) > 0)
+      counts.uncommitted -= static_cast<int64_t>(log.count_duplicates(extent, is_uncommitted));
+    return true;
+  });
+  return counts;
+}
+
 // Whether a flush shrinks the resident index, however few recent bytes the leaf has: it must not split the page.
 bool is_small_flush_useful(const Leaf& leaf) {
   if (leaf.page) return leaf.recent.get_size_bytes() > 0 && leaf.page->get_location().get_page_bytes() < kBlockBytes;
@@ -181,6 +205,7 @@ bool BlockIndex::apply_record(const WriteRecord& record, std::vector<BlockRun>& 
   const RecordEffect effect = compute_effect(record);
   Object& object = edit_object(record.object_id);
   for (const BlockRun run : record.runs) record.is_link ? references_.share_run(run) : references_.use_run(run);
+  if (record.is_link) object.undo_log.expect_duplicates(record.version);
   if (record.is_reversible) {
     for (UndoRecord& undo_record : make_undo_records(record))
       add_undo_entry(record.object_id, object, {std::move(undo_record)});
@@ -196,7 +221,8 @@ bool BlockIndex::apply_record(const WriteRecord& record, std::vector<BlockRun>& 
 }
 
 UndoEntry& BlockIndex::add_undo_entry(ObjectId object_id, Object& object, UndoEntry entry) {
-  add_blocks(object_id, 0, static_cast<int64_t>(entry.count_data_blocks()), count_uncommitted_blocks(entry));
+  const UndoCounts counts = count_added_blocks(entry, object.undo_log, [](const UndoEntry&) { return true; });
+  add_blocks(object_id, 0, counts.retained, counts.uncommitted);
   undo_bytes_ += bound_record_bytes(entry);
   return object.undo_log.add_entry(std::move(entry));
 }
@@ -219,7 +245,9 @@ void BlockIndex::release_versions(ObjectId object_id, Object& object, VersionRan
   const std::span<const UndoEntry> entries = object.undo_log.get_entries(versions);
   if (entries.empty()) return;
   for (const UndoEntry& entry : entries) {
-    add_blocks(object_id, 0, -static_cast<int64_t>(entry.count_data_blocks()), -count_uncommitted_blocks(entry));
+    const auto is_remaining = [&](const UndoEntry& other) { return &other < entries.data() || &other > &entry; };
+    const UndoCounts counts = count_added_blocks(entry, object.undo_log, is_remaining);
+    add_blocks(object_id, 0, -counts.retained, -counts.uncommitted);
     undo_bytes_ -= bound_record_bytes(entry);
     entry.extents.visit_extents(kAllBlocks, [&](const StoredExtent& extent) {
       references_.free_run(extent.get_run(), freed_runs);
@@ -437,6 +465,7 @@ bool BlockIndex::load_record(LeafRecord& record) {
 
 bool BlockIndex::load_record(UndoRecord& record) {
   if (loading_object_ == nullptr) return false;
+  loading_object_->undo_log.expect_duplicates(record.version);
   loading_entry_ = &add_undo_entry(loading_record_->object_id, *loading_object_, {std::move(record)});
   return true;
 }

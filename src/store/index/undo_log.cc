@@ -1,5 +1,7 @@
 #include "store/index/undo_log.h"
 
+#include <bitset>
+
 namespace fedpool::store {
 namespace {
 
@@ -56,6 +58,26 @@ void UndoLog::remove_entries(VersionRange versions) {
   const std::span<const UndoEntry> removed = get_entries(versions);
   const auto first = entries_.begin() + (removed.data() - entries_.data());
   entries_.erase(first, first + std::ssize(removed));
+}
+
+void UndoLog::expect_duplicates(Version version) {
+  link_bound_ = std::max({link_bound_, version, entries_.empty() ? Version{} : entries_.back().version});
+}
+
+uint64_t UndoLog::count_duplicates(const StoredExtent& extent,
+                                   absl::FunctionRef<bool(const UndoEntry&)> is_selected) const {
+  if (!extent.has_data()) return 0;
+  std::bitset<kMaxTransferBlocks> duplicates;
+  for (const UndoEntry& entry : entries_) {
+    if (!entry.blocks.overlaps(extent.blocks) || !is_selected(entry)) continue;
+    entry.extents.visit_extents(extent.blocks, [&](const StoredExtent& other) {
+      if (other.address != extent.clip_to(other.blocks).address) return true;
+      for (uint64_t index = other.blocks.begin; index < other.blocks.end; ++index)
+        duplicates.set(index - extent.blocks.begin);
+      return true;
+    });
+  }
+  return duplicates.count();
 }
 
 bool UndoLog::has_replacement(Version version, BlockRange blocks) const {

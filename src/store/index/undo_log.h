@@ -21,6 +21,16 @@ class UndoLog {
   UndoEntry& add_entry(UndoEntry entry);
   void remove_entries(VersionRange versions);
 
+  // Call before the entries of a link with `version` are added. Until the entries so far are removed, several may
+  // retain one device block.
+  void expect_duplicates(Version version);
+  [[nodiscard]] bool may_have_duplicates() const {
+    return !entries_.empty() && entries_.front().version <= link_bound_;
+  }
+  // Returns how many blocks of `extent` the selected entries retain at the same index and address.
+  [[nodiscard]] uint64_t count_duplicates(const StoredExtent& extent,
+                                          absl::FunctionRef<bool(const UndoEntry&)> is_selected) const;
+
   // Whether a reversible write with `version` has replaced some of `blocks`.
   [[nodiscard]] bool has_replacement(Version version, BlockRange blocks) const;
   // See BlockStore::list_reversible_writes.
@@ -37,6 +47,7 @@ class UndoLog {
 
  private:
   std::vector<UndoEntry> entries_;
+  Version link_bound_;  // Of two entries with the same device block, one has at most this version.
 };
 
 }  // namespace fedpool::store

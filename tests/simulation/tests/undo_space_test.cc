@@ -65,6 +65,27 @@ class SoldOutFleet : public testing::TestWithParam<std::tuple<uint64_t, uint64_t
     return byte_count;
   }
 
+  // Crashes a gateway after server 0 has stored a rewrite of its settlement, and before the seal.
+  void interrupt_settlement(size_t gateway_index) {
+    const store::Store& store = cluster_.get_servers()[0].get_instance()->get_store();
+    const auto count_reversible_writes = [&] {
+      size_t write_count = 0;
+      for (const GrantId grant_id : store.list_grants()) {
+        for (const VolumeId volume_id : store.list_volumes(grant_id))
+          write_count += store.list_reversible_writes({grant_id, volume_id}).size();
+      }
+      return write_count;
+    };
+    const size_t write_count = count_reversible_writes();
+    SimulatedGateway& gateway = get_gateway(gateway_index);
+    gateway.get_tasks().spawn(
+        [&]() -> Task<> { (co_await gateway.read("db", kDefaultVolumeName, 0, kBlockBytes)).IgnoreError(); });
+    EXPECT_TRUE(cluster_.wait_until([&] { return count_reversible_writes() > write_count; }, 10s, 20us));
+    gateway.crash();
+    gateway.start();
+    cluster_.advance_time(100ms);
+  }
+
   const uint64_t volume_bytes_ = std::min(std::get<0>(GetParam()) * 3 / 8, 12 * kMiB);
   LoadedCluster cluster_{{.seed = std::get<1>(GetParam()),
                           .rack_count = 3,
@@ -105,6 +126,19 @@ TEST_P(SoldOutFleet, SettlesTheTailsOfCrashedGatewaysOnAnyMajority) {
     EXPECT_TRUE(read_volume(2) == contents) << "round=" << int{round};
     EXPECT_OK(cluster_.run_task(write_volume(1, "db", 10 + round)));
   }
+}
+
+TEST_P(SoldOutFleet, InterruptedSettlementsTakeNoFurtherSpace) {
+  crash_while_writing(0, 2);
+  SimulatedProcess& absent = cluster_.get_servers()[2].get_process();
+  absent.pause();
+  for (int round = 0; round < 24 && !HasFailure(); ++round) interrupt_settlement(1);
+  const Block contents = read_volume(1);
+  EXPECT_OK(cluster_.run_task(get_gateway(2).read("other", kDefaultVolumeName, 0, volume_bytes_)));
+  absent.resume();
+  cluster_.advance_time(10s);
+  EXPECT_TRUE(read_volume(2) == contents);
+  EXPECT_OK(cluster_.run_task(write_volume(1, "db", 3)));
 }
 
 }  // namespace

@@ -50,6 +50,16 @@ TEST_F(IdleWatermark, OfALargeWriteDoesNotWaitForThatOfAnEarlierSmallOne) {
   EXPECT_EQ(count_retaining_servers(1s), 0);
 }
 
+TEST_F(IdleWatermark, ReachesARestartedMemberInItsSynchronization) {
+  ASSERT_OK(write_blocks(add_gateway(), 0, 1, 32));
+  stop_server(0);
+  simulation.advance_time(2s);
+  rejoin_server(0);
+  ASSERT_EQ(count_retaining_servers(0s), 1);
+  ASSERT_NO_FATAL_FAILURE(converge_shard());
+  EXPECT_EQ(count_retaining_servers(1s), 0);
+}
+
 TEST_F(IdleWatermark, IsSentAtTheEndOfTheEpoch) {
   Gateway& gateway = add_gateway();
   ASSERT_OK(write_blocks(gateway, 0, 1));

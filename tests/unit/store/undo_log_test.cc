@@ -169,6 +169,27 @@ TEST_F(UndoLogTest, CountsTheUsageOfEachGrantAcrossRestarts) {
   EXPECT_EQ(store->get_usage(kObject.grant_id), GrantUsage{503 * kBlockBytes});
 }
 
+TEST_F(UndoLogTest, FullDeviceCountsTheBlocksOfRepeatedLinksOnce) {
+  constexpr BlockRange kBlocks{0, kUndoSpareBlocks};
+  constexpr uint64_t kByteCount = kUndoSpareBlocks * kBlockBytes;
+  const uint64_t capacity_bytes = store->get_capacity_bytes();
+  ASSERT_OK(fill_blocks(capacity_bytes / kBlockBytes, kBase));
+  for (uint64_t epoch = 3; epoch <= 8; ++epoch) {
+    BlockWrite link = make_zero_write(kBlocks, {epoch, 1});
+    link.link_sources = {{kBase, kBlocks}};
+    ASSERT_OK(write_reversibly(std::move(link)));
+    EXPECT_EQ(store->get_usage(kObject.grant_id), (GrantUsage{capacity_bytes, kByteCount, kByteCount}));
+    for (int count = 0; count < 16; ++count) ASSERT_OK(commit({{"key", std::string(32 * kKiB, 'x')}}));
+    ASSERT_OK(restart());
+  }
+  for (const uint64_t epoch : {5, 8, 3, 4, 7, 6}) {
+    EXPECT_EQ(store->get_usage(kObject.grant_id), (GrantUsage{capacity_bytes, kByteCount, kByteCount}));
+    store->release_versions(kObject, {{epoch, 0}, {epoch, 1}});
+    ASSERT_OK(commit({}));
+  }
+  EXPECT_EQ(store->get_usage(kObject.grant_id), GrantUsage{capacity_bytes});
+}
+
 TEST_F(UndoLogTest, FullIndexRefusesEachPriorityBeforeTheNextAndReleasesNothing) {
   uint64_t write_count = 0;
   for (const auto priority : {WritePriority::kPipelined, WritePriority::kOldest, WritePriority::kRecovery}) {

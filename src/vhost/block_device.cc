@@ -148,7 +148,10 @@ void BlockDevice::admit_guest() {
   volume_id.resize(record_->volume_id.size());
   if ((record_->volume_id.front() != 0 && !std::ranges::equal(record_->volume_id, volume_id)) || !are_rings_valid())
     return fail(absl::FailedPreconditionError("the running guest has used another volume than this socket has"));
-  if (has_migrated()) record_->has_migrated = 1;
+  if (has_migrated()) {
+    record_->has_migrated = 1;
+    transport_.handle_migration();
+  }
   mark_stale_guest();
   bind_rings();
   if (admission_) return;

@@ -28,6 +28,8 @@ class DeviceTransport : public client::RequestOrigin {
   [[nodiscard]] virtual bool has_pending_queue() const { return false; }
   // Called after each periodic lookup of the volume's size.
   virtual void handle_size_check() = 0;
+  // The guest has arrived by a migration or from a file, so it may have missed a change of that size.
+  virtual void handle_migration() {}
   // Must destroy the device soon, and before the front end can notice the close.
   virtual void close_connection(const Status& cause) = 0;
 

@@ -99,9 +99,10 @@ bool Connection::has_pending_queue() const {
 // QEMU reads no config when it reconnects, and ignores this message while its device is stopped. So it is repeated.
 void Connection::handle_size_check() {
   const client::Volume* const volume = device_.get_volume();
-  if (backend_channel_.is_open() && device_.is_running() && volume->get_size_bytes() != reported_volume_bytes_) {
+  if (!backend_channel_.is_open() || !device_.is_running()) return;
+  const int message_count = must_force_config_interrupt_ ? 2 : int{volume->get_size_bytes() != reported_volume_bytes_};
+  for (int index = 0; index < message_count; ++index)
     send_message(backend_channel_.get(), {kConfigChangeMessage}, {}).IgnoreError();
-  }
 }
 
 Status Connection::charge_descriptors(PoolQuota::Charge& charge, size_t count) const {
@@ -208,6 +209,10 @@ Status Connection::send_config(const Message& request) {
   const std::optional header = request.get_value<ConfigHeader>();
   if (!header || uint64_t{header->offset} + header->size_bytes > kMaxConfigBytes) return make_message_error(request);
   reported_volume_bytes_ = device_.get_volume()->get_size_bytes();
+  // QEMU 7.2 interrupts the guest only if the capacity differs from QEMU's own, which does not migrate. So one reply
+  // has a further sector, and the second message of handle_size_check() corrects that at once.
+  if (backend_channel_.is_open() && device_.is_running() && std::exchange(must_force_config_interrupt_, false))
+    reported_volume_bytes_ += kSectorBytes;
   virtio_blk_config config = make_device_config(reported_volume_bytes_);
   std::string space(to_text(get_writable_bytes(config)));
   space.resize(kMaxConfigBytes);

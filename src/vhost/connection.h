@@ -37,6 +37,7 @@ class Connection final : private DeviceTransport {
   void report_queue_error(uint32_t queue_index) override;
   [[nodiscard]] bool has_pending_queue() const override;
   void handle_size_check() override;
+  void handle_migration() override { must_force_config_interrupt_ = true; }
   void close_connection(const Status& cause) override;
 
   Task<> serve_messages();
@@ -77,6 +78,7 @@ class Connection final : private DeviceTransport {
   uint64_t features_ = 0;
   std::optional<uint64_t> protocol_features_;
   uint64_t reported_volume_bytes_ = 0;  // In the latest reply to kGetConfig.
+  bool must_force_config_interrupt_ = false;
   GuestMemory memory_;
   std::vector<std::unique_ptr<MappedFile>> region_files_;
   std::unique_ptr<MappedFile> log_file_;

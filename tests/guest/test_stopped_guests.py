@@ -50,9 +50,6 @@ def test_paused_guest_survives_gateway_restarts(cluster: LocalCluster, tmp_path:
         check_history(cluster, tmp_path, guest)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="QEMU announces only a capacity that differs from its own"
-)
 def test_saved_guest_sees_a_resize(cluster: LocalCluster, tmp_path: Path) -> None:
     initramfs, options = build_initramfs(tmp_path), make_qemu_options(cluster.directory / "disk.sock")
     state_path, console_log = tmp_path / "guest.state", tmp_path / "restored.log"
@@ -67,8 +64,8 @@ def test_saved_guest_sees_a_resize(cluster: LocalCluster, tmp_path: Path) -> Non
         wait_until(lambda: "inmigrate" not in guest.run_monitor_command("info status"), "the restoration")
         guest.run_monitor_command("cont")
         wait_for_progress(guest)
-        time.sleep(RECONNECTION_S)
-    assert "new size" in console_log.read_text()
+        size_message = f"new size: {2 * VOLUME_MIB * 2048} 512-byte"
+        wait_until(lambda: size_message in console_log.read_text(), "the guest's message with the new size")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="QEMU drops the dirty log when its socket closes")

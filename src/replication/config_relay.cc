@@ -28,6 +28,12 @@ void sign_config(const rpc::Endpoint& endpoint, proto::ShardConfig& config) {
 Task<> apply_relayed_config(Member& member, proto::ShardConfig config) {
   const auto is_known = [&] { return config.number() <= member.get_config_number(); };
   if (is_known() || PoolId{config.pool_id()} != member.get_pool_id() || !validate_config(config).ok()) co_return;
+  const ShardQuorum quorum(config);
+  // The member could not act under this config. After the restore of a whole cluster, it is one from after the backup,
+  // and would outrank those of the manager.
+  const std::optional<size_t> own_index = quorum.find_member(member.get_grant_id());
+  const auto& fences = member.get_context().fences;
+  if (own_index && fences && fences->may_be_clone_of(*quorum.get_members()[*own_index])) co_return;
   rpc::Endpoint& endpoint = member.get_context().endpoint;
   const std::string signature = std::exchange(*config.mutable_signature(), "");
   const auto is_signing_key = [&](const rpc::SecretKey& key) {
@@ -35,7 +41,6 @@ Task<> apply_relayed_config(Member& member, proto::ShardConfig config) {
   };
   if (std::ranges::any_of(endpoint.get_keys(), is_signing_key)) co_return member.apply_config(config);
 
-  const ShardQuorum quorum(config);
   const MemberSet peers = quorum.select_members(
       [&](const proto::ShardMember& peer) { return GrantId{peer.grant_id()} != member.get_grant_id(); });
   MemberCalls calls(member.get_context().runtime, peers, [&](size_t index) -> Task<> {

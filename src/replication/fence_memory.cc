@@ -48,8 +48,12 @@ bool FenceMemory::may_resume(const proto::ShardMember& member) const {
 }
 
 bool FenceMemory::may_resume_after_reboot(const proto::ShardMember& member) const {
-  return !may_be_clone(server_, evidence_, member) && member.disk_state() != proto::ShardMember::REMOVED &&
-         !is_suspended(member) && !evidence_.is_rolled_back();
+  return !may_be_clone_of(member) && member.disk_state() != proto::ShardMember::REMOVED && !is_suspended(member) &&
+         !evidence_.is_rolled_back();
+}
+
+bool FenceMemory::may_be_clone_of(const proto::ShardMember& member) const {
+  return may_be_clone(server_, evidence_, member);
 }
 
 bool FenceMemory::has_writes_of(const proto::ShardMember& member) const { return continues_member(evidence_, member); }

@@ -30,6 +30,8 @@ class FenceMemory {
   [[nodiscard]] bool may_resume(const proto::ShardMember& member) const;
   // Whether it may do so without this memory, by the steps of replication/resumption.h.
   [[nodiscard]] bool may_resume_after_reboot(const proto::ShardMember& member) const;
+  // See replication/member_identity.h.
+  [[nodiscard]] bool may_be_clone_of(const proto::ShardMember& member) const;
   // Whether the disk is known to have all that the incarnation of `member` and its successors have stored.
   [[nodiscard]] bool has_writes_of(const proto::ShardMember& member) const;
   [[nodiscard]] bool has_rack_of(const proto::ShardMember& member) const {

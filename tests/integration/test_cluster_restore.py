@@ -3,6 +3,7 @@
 import shutil
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import nbd
 import pytest
@@ -19,6 +20,15 @@ def create_later_volume(fleet: Fleet) -> str:
     fleet.cli.run("pool", "set", "overwritten", "--capacity=2MiB")
     wait_until(lambda: fleet.cli.run("volume", "create", "overwritten/later", "--size=1MiB"), "the creation")
     return next(row["export"] for row in fleet.cli.run_json("volume", "list") if "/later/" in row["export"])
+
+
+def restore_disks(fleet: Fleet, backup: dict[str, Path]) -> None:
+    """Also empty the host records."""
+    for name, disk_copy in backup.items():
+        fleet.restore_disk(name, disk_copy)
+        directory = fleet.nodes[name].host.host_record_directory
+        shutil.rmtree(directory)
+        directory.mkdir()
 
 
 def test_server_and_gateway_from_after_the_backup_have_no_effect(fleet: Fleet) -> None:
@@ -49,11 +59,7 @@ def test_server_and_gateway_from_after_the_backup_have_no_effect(fleet: Fleet) -
     cli.run("pool", "delete", "deleted-pool", "--force")
 
     fleet.cut_power(*names, "newer")
-    for name in names:
-        fleet.restore_disk(name, backup[name])
-        directory = fleet.nodes[name].host.host_record_directory
-        shutil.rmtree(directory)
-        directory.mkdir()
+    restore_disks(fleet, backup)
     fleet.secret_file.unlink()
     cli.run("secret", "create", fleet.secret_file)
     fleet.start_processes("newer", *names, "gateway")
@@ -66,6 +72,29 @@ def test_server_and_gateway_from_after_the_backup_have_no_effect(fleet: Fleet) -
         assert "newer" not in fleet.wait_for_healthy_pool(name)["voters"]
         assert count_versions(fleet.connect_volume(f"{name}/disk")) == {1: 256}
     assert create_later_volume(fleet) != later_export_name
+
+
+def test_running_gateway_with_the_same_secret_blocks_no_pool(fleet: Fleet) -> None:
+    fleet.start_cluster(rack_count=3)
+    fill_range(fleet.connect_volume(fleet.create_volume("db", "1MiB", iops=100)), 1)
+    names = fleet.list_server_names()
+    fleet.stop_processes("gateway", *names)
+    backup = {name: fleet.copy_disk(name) for name in names}
+    fleet.start_processes(*names, "gateway")
+    for name in names * 3:
+        fleet.stop_processes(name)
+        fleet.start_processes(name)
+        fleet.wait_for_healthy_pool("db")
+    handle = fleet.connect_volume("db/disk")
+    fill_range(handle, 2)
+    fleet.cut_power(*names)
+    # This read makes the gateway relay its config as soon as a server listens.
+    handle.aio_pread(nbd.Buffer(4096), 0)
+    restore_disks(fleet, backup)
+    fleet.start_processes(*names)
+    time.sleep(5)
+    fleet.add_gateway("later")
+    assert count_versions(fleet.connect_volume("db/disk", "later")) == {1: 256}
 
 
 @pytest.mark.xfail(raises=nbd.Error, reason="only a new secret excludes a newer server; an election decides otherwise")
@@ -81,11 +110,7 @@ def test_newer_server_with_the_same_secret_repeats_no_deletion(fleet: Fleet) -> 
     fleet.cli.run("pool", "delete", "db", "--force")
     time.sleep(3)
     fleet.cut_power(*names, "newer")
-    for name in names:
-        fleet.restore_disk(name, backup[name])
-        directory = fleet.nodes[name].host.host_record_directory
-        shutil.rmtree(directory)
-        directory.mkdir()
+    restore_disks(fleet, backup)
     fleet.start_processes("newer", *names, "gateway")
     time.sleep(15)
     fleet.connect_volume("db/disk").pread(1, 0)

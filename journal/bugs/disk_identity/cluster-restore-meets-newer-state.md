@@ -7,5 +7,8 @@
   were restored by mistake, and then the newer state must win.
 - **Fix:** the procedure gives the restored cluster a new secret. Servers and gateways with newer state can then neither connect nor relay a config.
   A restore command that draws a new cluster identifier was not built: it would exclude no gateway, and needs the same step on every host.
+- **The gateway needs no new secret:** a member now ignores a relayed config under which it may be a clone. It could not act under that config, and
+  ignoring it equals the loss of a message. A disk without its host record is such a member in every config from after the backup.
+  Letting the manager skip beyond the newer config was rejected, because after a mistaken restore that config has the only later writes.
 - **Cost:** gateway credentials and HTTP tokens must be issued again.
 - **Test:** `tests/integration/test_cluster_restore.py`.

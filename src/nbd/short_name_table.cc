@@ -8,7 +8,8 @@ namespace fedpool::nbd {
 ShortNameTable::ShortNameTable(std::span<Entry> entries) : entries_(entries) {
   for (size_t index = 0; index < entries_.size(); ++index) {
     Entry& entry = entries_[index];
-    if (entry.key != 0 && !slots_.try_emplace(entry.key, Slot{index}).second) entry = {};
+    if (entry.key != 0 && !slots_.try_emplace(entry.key, Slot{.index = index, .is_interrupted = true}).second)
+      entry = {};
   }
 }
 
@@ -23,7 +24,8 @@ ShortNameTable::Entry ShortNameTable::make_entry(uint64_t cluster_id, std::strin
 // A client that still has its earlier connection is not reconnecting.
 bool ShortNameTable::is_outdated(const Entry& entry) const {
   const auto slot = slots_.find(entry.key);
-  return slot != slots_.end() && slot->second.connection_count == 0 &&
+  return slot != slots_.end() &&
+         (slot->second.connection_count == 0 || (slot->second.is_interrupted && entry.process_id == 0)) &&
          entries_[slot->second.index].volume_hash != entry.volume_hash;
 }
 
@@ -36,7 +38,10 @@ Status ShortNameTable::check_entry(const Entry& entry) const {
 
 void ShortNameTable::erase_outdated_entry(const Entry& entry) {
   const std::scoped_lock lock(mutex_);
-  if (is_outdated(entry)) erase_entry(entry.key);
+  if (!is_outdated(entry)) return;
+  Slot& slot = slots_.at(entry.key);
+  slot.is_interrupted = false;
+  if (slot.connection_count == 0) erase_entry(entry.key);
 }
 
 std::optional<size_t> ShortNameTable::allocate_index() {
@@ -61,7 +66,7 @@ void ShortNameTable::add_connection(const Entry& entry) {
   Slot& slot = slots_.at(entry.key);
   entries_[slot.index] = entry;
   ++slot.connection_count;
-  slot.is_interrupted = false;
+  if (entry.process_id != 0) slot.is_interrupted = false;
 }
 
 void ShortNameTable::remove_connection(const Entry& entry, bool has_client_closed) {

@@ -35,7 +35,9 @@ class ShortNameTable {
   struct Slot {
     size_t index = 0;
     size_t connection_count = 0;
-    bool is_interrupted = false;  // A connection has ended without the client's close, and none has followed.
+    // A connection has ended without the client's close. A later one clears this only for a process, because that of a
+    // host may be another client's.
+    bool is_interrupted = false;
   };
   using SlotMap = absl::flat_hash_map<uint64_t, Slot>;
 

@@ -113,6 +113,9 @@ class Volume {
   // after the last one of the holder, if that `has_finished`; otherwise the holder is expected to connect again.
   virtual void add_writer(std::string_view /*client_name*/) {}
   virtual void remove_writer(std::string_view /*client_name*/, bool /*has_finished*/) {}
+  // Brackets every NBD connection, because a holder that has connected again may not write for a long time.
+  virtual void add_nbd_connection(std::string_view /*client_name*/) {}
+  virtual void remove_nbd_connection(std::string_view /*client_name*/) {}
   // Likewise for the connection of a guest. Call update_guest() first, and after each change of its activity.
   virtual void update_guest(Claimant& /*guest*/) {}
   virtual void remove_guest(Claimant& /*guest*/, bool /*has_finished*/) {}

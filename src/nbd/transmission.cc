@@ -70,10 +70,12 @@ Transmission::Transmission(Scheduler& scheduler, Channel& channel, const Attachm
       memory_(options.memory_limit_bytes, *options.gateway_usage, pool_usage) {
   channel_.set_deadline(TimePoint::max());
   poll_timer_.start_after(kIdlePollInterval);
+  executor_.get_volume().add_nbd_connection(client_name_);
 }
 
 Transmission::~Transmission() {
   requests_.cancel_all();
+  executor_.get_volume().remove_nbd_connection(client_name_);
   if (is_writer_) executor_.get_volume().remove_writer(client_name_, has_client_closed_);
 }
 

@@ -9,6 +9,9 @@ namespace fedpool::replication {
 // See proto::HolderIdentity. In a record without a holder, it names no client.
 inline constexpr uint64_t kNbdClaimantId = 1;
 
+// The upper half of an NBD client's identifier is a checksum of its name. A guest's lower half is never kNbdClaimantId.
+inline bool is_nbd_claimant(uint64_t claimant_id) { return static_cast<uint32_t>(claimant_id) == kNbdClaimantId; }
+
 inline bool may_be_same_gateway(const proto::HolderIdentity& holder, uint64_t persistent_id) {
   return holder.persistent_id() == persistent_id || holder.persistent_id() == 0 || persistent_id == 0;
 }

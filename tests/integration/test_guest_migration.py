@@ -403,7 +403,6 @@ def test_nbd_clients_of_one_gateway_exclude_each_other(fleet: Fleet) -> None:
     wait_until(lambda: not get_holder(fleet), "the end of the claim")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the claim does not name its NBD client")
 def test_nbd_holder_keeps_its_claim_through_a_restart_of_its_gateway(fleet: Fleet) -> None:
     fleet.cli.run("volume", "set", VOLUME, "--exclusive")
     holder = fleet.connect_volume(VOLUME, "source")
@@ -413,6 +412,9 @@ def test_nbd_holder_keeps_its_claim_through_a_restart_of_its_gateway(fleet: Flee
     holder = fleet.connect_volume(VOLUME, "source")
     subprocess.run(["qemu-io", "--format=raw", "--cmd=write -P 0x62 0 4096", holder.get_uri()], check=False)
     assert read_first_byte(fleet) == b"a"
+    holder.pwrite(b"c" * BLOCK_BYTES, 0)
+    holder.shutdown()
+    wait_until(lambda: not get_holder(fleet), "the end of the claim")
 
 
 def test_gateways_of_one_name_exclude_each_other(fleet: Fleet) -> None:

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/test_hooks.h"
 
 namespace fedpool::client {
@@ -24,6 +25,10 @@ constexpr Duration kMaxClaimInterval = 500ms;
 constexpr Duration kQueryTimeout = 2s;
 constexpr Duration kReportTimeout = 10s;
 constexpr Duration kReportRetryDelay = 1s;
+
+uint64_t make_nbd_claimant_id(std::string_view client_name) {
+  return uint64_t{compute_crc32c(to_bytes(client_name))} << 32 | kNbdClaimantId;
+}
 
 }  // namespace
 
@@ -54,10 +59,34 @@ bool WriterClaim::is_held_by_gateway() const {
 bool WriterClaim::holds_volume(const RequestOrigin& origin) const {
   const Claimant* const guest = origin.find_claimant();
   const Claimant& claimant = guest != nullptr ? *guest : nbd_claimant_;
-  const uint64_t holder_id = record_.identity().claimant_id();
+  const uint64_t holder_id = get_holder_id();
   return !record_.is_retained() && !may_have_yielded_ && is_held_by_gateway() &&
          (guest != nullptr || nbd_holder_name_ == origin.get_client_name()) &&
          *claimant.state != ClaimState::kRefused && (holder_id == claimant.id || holder_id == 0);
+}
+
+uint64_t WriterClaim::get_holder_id() const {
+  const uint64_t claimant_id = record_.identity().claimant_id();
+  return replication::is_nbd_claimant(claimant_id) ? kNbdClaimantId : claimant_id;
+}
+
+bool WriterClaim::has_inherited_nbd_holder() const {
+  return !has_selected_nbd_client_ && is_held_by_gateway() && get_holder_id() == kNbdClaimantId;
+}
+
+bool WriterClaim::is_nbd_holder_unrecorded() const {
+  return nbd_holder_name_ && is_held_by_gateway() && get_holder_id() == kNbdClaimantId &&
+         record_.identity().claimant_id() != make_nbd_claimant_id(*nbd_holder_name_);
+}
+
+bool WriterClaim::is_nbd_holder(std::string_view client_name) const {
+  if (nbd_holder_name_) return *nbd_holder_name_ == client_name;
+  return has_inherited_nbd_holder() && record_.identity().claimant_id() == make_nbd_claimant_id(client_name);
+}
+
+bool WriterClaim::has_nbd_holder_connection() const {
+  return (nbd_holder_name_ && has_nbd_writer()) ||
+         std::ranges::any_of(nbd_connection_names_, std::bind_front(&WriterClaim::is_nbd_holder, this));
 }
 
 bool WriterClaim::has_nbd_writer() const {
@@ -66,8 +95,8 @@ bool WriterClaim::has_nbd_writer() const {
 }
 
 const Claimant* WriterClaim::find_connected_holder() const {
-  const uint64_t holder_id = record_.identity().claimant_id();
-  if (holder_id <= kNbdClaimantId && has_nbd_writer()) return &nbd_claimant_;
+  const uint64_t holder_id = get_holder_id();
+  if (holder_id <= kNbdClaimantId && (has_nbd_writer() || has_nbd_holder_connection())) return &nbd_claimant_;
   const Claimant* holder = nullptr;
   for (const Claimant& guest : guests_) {
     if (guest.id != 0 && guest.id == holder_id) return &guest;
@@ -80,12 +109,12 @@ const Claimant* WriterClaim::find_connected_holder() const {
 }
 
 bool WriterClaim::may_holder_reconnect() const {
-  const uint64_t holder_id = record_.identity().claimant_id();
+  const uint64_t holder_id = get_holder_id();
   return runtime_.get_time() < reconnection_deadline_ && holder_id != 0 && !finished_ids_.contains(holder_id);
 }
 
 Status WriterClaim::check_local_holder(const Claimant& claimant) const {
-  const uint64_t holder_id = record_.identity().claimant_id();
+  const uint64_t holder_id = get_holder_id();
   if (!is_held_by_gateway() || holder_id == claimant.id || holder_id == 0) return absl::OkStatus();
   const Claimant* const holder = find_connected_holder();
   const bool must_wait = *claimant.state == ClaimState::kMigrated
@@ -101,15 +130,21 @@ Task<Status> WriterClaim::select_nbd_client(std::string client_name, TimePoint d
   for (; record_.has_holder() && nbd_holder_name_ != client_name; co_await sleep_for(runtime_, kMinClaimInterval)) {
     const TimePoint now = runtime_.get_time();
     const auto client = nbd_clients_.find(client_name);
+    const bool has_other_holder = nbd_holder_name_ || (has_inherited_nbd_holder() && !is_nbd_holder(client_name));
+    if (!has_other_holder || (!has_nbd_holder_connection() && now >= reconnection_deadline_)) {
+      nbd_holder_name_ = std::move(client_name);
+      has_selected_nbd_client_ = true;
+      if (client != nbd_clients_.end()) {
+        client->second.is_refused = false;
+        finished_ids_.erase(kNbdClaimantId);
+      }
+      if (is_nbd_holder_unrecorded()) start_report();
+      break;
+    }
     if (now >= refusal_time || (client != nbd_clients_.end() && client->second.is_refused)) {
       if (client != nbd_clients_.end()) client->second.is_refused = true;
-      co_return absl::PermissionDeniedError(fmt::format(
-          "the exclusive volume is or was held by another client of gateway {}; stop one of them", gateway_name_));
-    }
-    if (!nbd_holder_name_ || (!has_nbd_writer() && now >= reconnection_deadline_)) {
-      nbd_holder_name_ = std::move(client_name);
-      if (client != nbd_clients_.end()) finished_ids_.erase(kNbdClaimantId);
-      break;
+      co_return absl::PermissionDeniedError(
+          fmt::format("the exclusive volume is held by another client of gateway {}; stop one of them", gateway_name_));
     }
     if (now >= deadline) co_return absl::DeadlineExceededError("another client holds the exclusive volume");
   }
@@ -209,6 +244,14 @@ void WriterClaim::remove_writer(std::string_view client_name, bool has_finished)
   record_departure(kNbdClaimantId, has_finished);
 }
 
+void WriterClaim::add_nbd_connection(std::string_view client_name) { nbd_connection_names_.emplace(client_name); }
+
+void WriterClaim::remove_nbd_connection(std::string_view client_name) {
+  const auto connection = nbd_connection_names_.find(client_name);
+  FEDPOOL_CHECK(connection != nbd_connection_names_.end(), "client_name={} has no connection", client_name);
+  nbd_connection_names_.erase(connection);
+}
+
 void WriterClaim::update_guest(Claimant& guest) {
   if (!guest.is_linked()) guests_.push_back(guest);
   guest.refusal_time.reset();
@@ -249,13 +292,12 @@ Task<> WriterClaim::report_holder() {
     }
     if (status.ok() && is_held_by_gateway()) {
       // A guest may have exited or been reset while the gateway was down, so any client's end yields its claim.
-      const bool has_finished = record_.identity().claimant_id() == kNbdClaimantId
-                                    ? finished_ids_.contains(kNbdClaimantId)
-                                    : !finished_ids_.empty();
+      const bool has_finished =
+          get_holder_id() == kNbdClaimantId ? finished_ids_.contains(kNbdClaimantId) : !finished_ids_.empty();
       const Claimant* const holder = find_connected_holder();
       bool must_yield = holder == nullptr && has_finished;
       if (must_yield && may_holder_reconnect()) continue;
-      if (holder != nullptr && holder->id > kNbdClaimantId) {
+      if (holder != nullptr && (holder->id > kNbdClaimantId || is_nbd_holder_unrecorded())) {
         const bool is_migrating = holder->activity == ExclusiveState::MIGRATING;
         status = co_await call_manager(Request::SET_ACTIVITY, holder, kReportTimeout);
         // Before the version gate opens, a claim names no guest, and no destination can take it.
@@ -285,7 +327,8 @@ Task<Status> WriterClaim::call_manager(Request::Action action, const Claimant* c
   request.set_known_revision(record_.revision());
   request.mutable_identity()->set_persistent_id(pool_.get_persistent_id());
   if (claimant != nullptr) {
-    request.mutable_identity()->set_claimant_id(claimant->id);
+    const bool is_named = claimant == &nbd_claimant_ && nbd_holder_name_;
+    request.mutable_identity()->set_claimant_id(is_named ? make_nbd_claimant_id(*nbd_holder_name_) : claimant->id);
     request.set_has_written(claimant != &nbd_claimant_ && *claimant->state == ClaimState::kHolder);
     request.set_has_migrated(*claimant->state == ClaimState::kMigrated);
     request.set_activity(claimant->activity);

@@ -38,6 +38,8 @@ class WriterClaim {
   // See Volume.
   void add_writer(std::string_view client_name);
   void remove_writer(std::string_view client_name, bool has_finished);
+  void add_nbd_connection(std::string_view client_name);
+  void remove_nbd_connection(std::string_view client_name);
   void update_guest(Claimant& guest);
   void remove_guest(Claimant& guest, bool has_finished);
   // Whether the manager has yet to learn that the holder has finished, stopped or resumed.
@@ -48,9 +50,18 @@ class WriterClaim {
 
   struct NbdClient {
     size_t writer_count = 0;  // Of its connections.
-    bool is_refused = false;  // Another NBD client was the holder, so its caches are outdated.
+    bool is_refused =
+        false;  // It has waited for another NBD client once, so its writes fail at once while that holds the volume.
   };
 
+  // The record's claimant_id, with kNbdClaimantId for every NBD client.
+  [[nodiscard]] uint64_t get_holder_id() const;
+  // Whether the record names an NBD client of an earlier process of this gateway, which has not been replaced.
+  [[nodiscard]] bool has_inherited_nbd_holder() const;
+  [[nodiscard]] bool is_nbd_holder(std::string_view client_name) const;
+  [[nodiscard]] bool has_nbd_holder_connection() const;
+  // Whether the record names another NBD client than the one that uses the claim. That one does not wait for a manager.
+  [[nodiscard]] bool is_nbd_holder_unrecorded() const;
   // Whether the NBD client that uses the claim is connected, or any that may do so.
   [[nodiscard]] bool has_nbd_writer() const;
   // Makes the client the one that uses the claim, once the previous one has ended.
@@ -81,6 +92,8 @@ class WriterClaim {
   uint64_t decided_claim_count_ = 0;  // The later ones may still be committed.
   std::map<std::string, NbdClient, std::less<>> nbd_clients_;
   std::optional<std::string> nbd_holder_name_;  // Of the client that uses the claim, until it has finished.
+  bool has_selected_nbd_client_ = false;
+  std::multiset<std::string, std::less<>> nbd_connection_names_;
   IntrusiveList<Claimant> guests_;
   std::set<uint64_t> finished_ids_;  // Of the claimants that have finished since the last complete report.
   TimePoint reconnection_deadline_;

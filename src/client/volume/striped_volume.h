@@ -76,6 +76,8 @@ class StripedVolume final : public Volume, public MapHolder {
   void remove_writer(std::string_view client_name, bool has_finished) override {
     get_claim().remove_writer(client_name, has_finished);
   }
+  void add_nbd_connection(std::string_view client_name) override { get_claim().add_nbd_connection(client_name); }
+  void remove_nbd_connection(std::string_view client_name) override { get_claim().remove_nbd_connection(client_name); }
   void update_guest(Claimant& guest) override {
     if (guest.activity == proto::ExclusiveState::RUNNING) get_reporter().record_writer(volume_id_);
     get_claim().update_guest(guest);

@@ -14,6 +14,7 @@ namespace fedpool::pool {
 namespace {
 
 using proto::ExclusiveState;
+using replication::is_nbd_claimant;
 using replication::kNbdClaimantId;
 using Request = proto::ChangeWriterRequest;
 
@@ -40,7 +41,7 @@ bool is_holding_gateway(const ExclusiveState& exclusive, const Request& request)
   const uint64_t claimant_id = request.identity().claimant_id();
   return !exclusive.holder().empty() && exclusive.holder() == request.gateway_name() &&
          (replication::may_be_same_gateway(exclusive.identity(), request.identity().persistent_id()) ||
-          (claimant_id > kNbdClaimantId && claimant_id == exclusive.identity().claimant_id()));
+          (claimant_id != 0 && !is_nbd_claimant(claimant_id) && claimant_id == exclusive.identity().claimant_id()));
 }
 
 // A gateway of 0.5.0 does not tell whether its guest has migrated.
@@ -97,17 +98,18 @@ Result<proto::PoolCommand> make_claim_command(const ReplicatedState& state, cons
   return command;
 }
 
-// Also names the guest that writes under a claim of 0.5.0.
+// Also names the guest that writes under a claim of 0.5.0, and the NBD client that has followed another one.
 proto::PoolCommand make_activity_command(const ReplicatedState& state, const proto::VolumeLayout& volume,
                                          const Request& request) {
   const ExclusiveState& stored = volume.exclusive();
   const uint64_t holder_id = stored.identity().claimant_id();
-  const bool adds_identity = holder_id == 0 && request.has_written();
+  const uint64_t claimant_id = request.identity().claimant_id();
+  const bool is_other_client = holder_id != 0 && holder_id != claimant_id;
+  const bool adds_identity = is_other_client ? is_nbd_claimant(holder_id) && is_nbd_claimant(claimant_id)
+                                             : holder_id == 0 && request.has_written();
   proto::PoolCommand command;
-  if (!request.has_identity() || (holder_id != 0 && holder_id != request.identity().claimant_id()) ||
-      (stored.activity() == request.activity() && !adds_identity)) {
+  if (!request.has_identity() || (!adds_identity && (is_other_client || stored.activity() == request.activity())))
     return command;
-  }
   ExclusiveState& exclusive = add_volume_change(state, volume, command);
   exclusive.set_activity(request.activity());
   if (adds_identity) *exclusive.mutable_identity() = request.identity();

@@ -12,6 +12,14 @@ namespace {
 
 using absl::StatusCode;
 
+struct NbdClient final : client::RequestOrigin {
+  explicit NbdClient(std::string_view name) : name(name) {}
+  [[nodiscard]] bool is_disconnected() const override { return false; }
+  [[nodiscard]] std::string_view get_client_name() const override { return name; }
+
+  std::string_view name;
+};
+
 class ExclusiveVolume : public testing::Test {
  protected:
   ExclusiveVolume() { EXPECT_OK(set_exclusive(true)); }
@@ -30,6 +38,12 @@ class ExclusiveVolume : public testing::Test {
   }
   Status write_byte(size_t gateway_index, uint8_t byte) {
     return cluster_.write_block(pool_id_, 0, make_block(byte), gateway_index);
+  }
+  // Through a new connection of that client to the first gateway.
+  Status write_as(std::string_view client_name) {
+    const NbdClient client(client_name);
+    get_volume(0).add_writer(client_name);
+    return cluster_.run_task(get_volume(0).write_zeroes(0, kBlockBytes, client));
   }
   uint8_t read_byte(size_t gateway_index) { return cluster_.read_block(pool_id_, 0, gateway_index).value().front(); }
   std::string get_holder() { return cluster_.get_pool_layout(pool_id_).volumes(0).exclusive().holder(); }
@@ -110,6 +124,28 @@ TEST_F(ExclusiveVolume, PassesOnFromGatewayThatCannotReachTheManager) {
   cluster_.advance_time(20s);
   get_volume(0).remove_writer("", /*has_finished=*/true);
   EXPECT_OK(write_byte(1, 2));
+}
+
+TEST_F(ExclusiveVolume, KeepsTheNbdClientThatHasFollowedAnotherThroughARestart) {
+  ASSERT_OK(write_as("first"));
+  get_volume(0).remove_writer("first", /*has_finished=*/false);
+  ASSERT_OK(write_as("second"));
+  cluster_.advance_time(1s);
+  get_gateway(0).crash();
+  get_gateway(0).start();
+  get_volume(0).add_nbd_connection("second");
+  EXPECT_THAT(write_as("first"), has_error(StatusCode::kPermissionDenied, "another client"));
+  EXPECT_OK(write_as("second"));
+  get_gateway(0).crash();
+  get_gateway(0).start();
+  EXPECT_OK(write_as("third"));
+}
+
+TEST_F(ExclusiveVolume, RefusedNbdClientWritesOnceTheHolderHasFinished) {
+  ASSERT_OK(write_as("first"));
+  EXPECT_THAT(write_as("second"), has_error(StatusCode::kPermissionDenied, "another client"));
+  get_volume(0).remove_writer("first", /*has_finished=*/true);
+  EXPECT_OK(write_as("second"));
 }
 
 TEST_F(ExclusiveVolume, KeepsHolderThroughRestartsAndMoves) {

@@ -7,5 +7,5 @@
 - **Rejected:** links sent by the gateway. They need the version gate and a further round trip after a refusal, could share a corrupt block, and would not cover synchronizations.
 - **Cost:** none in capacity, format or protocol. Such a rewrite takes up to four reads in place of its data write, or in addition to it. After a link, each undo entry of that object is compared with the others.
 - **Limits:** a member that lacks the bytes still needs space for them, and standbys link nothing. The first link is still charged as a copy.
-- **Evidence:** simulated only. Four attempts to interrupt enough settlements of real processes with signals did not show the bug. Seeds 1 to 2,500 of `full_disks` pass with and without the fix; with it, they store 1,893 links.
+- **Evidence:** simulated only. Attempts to interrupt enough settlements of real processes with signals did not show the bug. Seeds 1 to 2,500 of `full_disks` pass with and without the fix; with it, they store 1,893 links.
 - **Tests:** `SoldOutFleet.InterruptedSettlementsTakeNoFurtherSpace`, `UndoLogTest.FullDeviceCountsTheBlocksOfRepeatedLinksOnce`.

@@ -287,6 +287,7 @@ ResponseTask<proto::FlattenVolumeRequest> SnapshotManager::handle_request(proto:
     return volume != nullptr && is_flattening_unverified(context_.state, *volume);
   };
   for (const TimePoint deadline = context_.get_time() + kVerificationTimeout; is_unverified();) {
+    cleanup_requested_.notify_all();
     if (!co_await snapshots_changed_.wait_until(deadline))
       co_return absl::UnavailableError("the clone has not been verified since the recovery");
   }
@@ -399,7 +400,7 @@ Task<> SnapshotManager::clean_volume(VolumeId volume_id) {
     }
     log_warning("pool {}: cannot free the deleted snapshots of volume_id={}: {}", context_.state.get_header().name(),
                 to_number(volume_id), get_message(status));
-    co_await sleep_for(context_.server.runtime, context_.server.runtime.get_random().add_jitter(retry_delay));
+    co_await cleanup_requested_.wait_for(context_.server.runtime.get_random().add_jitter(retry_delay));
     retry_delay = std::min(2 * retry_delay, kMaxCleanupRetryDelay);
   }
   cleaning_ids_.erase(volume_id);

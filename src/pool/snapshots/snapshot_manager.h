@@ -81,6 +81,7 @@ class SnapshotManager {
   VolumeIds stalled_ids_;   // Those of which a task has failed.
   size_t cleanup_task_count_ = 0;
   Condition cleanup_task_ended_{context_.server.runtime};
+  Condition cleanup_requested_{context_.server.runtime};  // Ends the backoff of failed cleanups.
   VolumeIds damaged_clone_ids_;                      // As the managers of their sources have reported them to this one.
   std::map<uint32_t, uint64_t> recovery_revisions_;  // By shard index, as of the last command.
   // Until follow_recoveries() has started the cleanups, and has searched for damaged snapshots.

@@ -406,6 +406,27 @@ TEST_F(FlattenedCloneLoss, IsReportedIfTheSourceIsGone) {
   EXPECT_THAT(cluster.get_pool_status(clone_pool_id).warnings(), Contains(HasSubstr("fail to read: clone")));
 }
 
+// The verification is part of the cleanup, which fails with a growing backoff while racks are missing.
+TEST(FlatteningAfterARecovery, WaitsForNoBackoffOfTheCleanup) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  const PoolId pool_id = cluster.create_pool({.capacity_bytes = 8 * kMiB, .iops = 100, .volume_bytes = kMiB});
+  admin::AdminClient& admin = cluster.get_admin();
+  const ExportName base{"db", "disk", "", "base"};
+  ASSERT_OK(cluster.run_task(admin.create_snapshots({base}, /*is_expendable=*/false)));
+  ASSERT_OK(cluster.run_task(admin.clone_volume(base, "db", "clone")));
+  ASSERT_OK(cluster.run_task(admin.create_snapshots({{"db", "clone", "", "first"}}, /*is_expendable=*/false)));
+  ASSERT_OK(cluster.run_task(admin.flatten_volume("db", "clone", /*waits=*/true)));
+  for (const char* name : {"server-1", "server-2"}) cluster.retire_server(cluster.get_server(name));
+  cluster.advance_time(30s);
+  ASSERT_OK(remove_and_recover(cluster, {"server-1", "server-2"}));
+  cluster.advance_time(5min);
+  for (const char* rack : {"rack-1", "rack-2"}) cluster.add_server(rack);
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.is_pool_converged(pool_id); }, 1min));
+  const TimePoint start_time = cluster.get_simulation().get_time();
+  EXPECT_OK(cluster.run_task(admin.flatten_volume("db", "clone", /*waits=*/true)));
+  EXPECT_LT(cluster.get_simulation().get_time() - start_time, 2s);
+}
+
 // A recovery continues from a replica that has missed the latest changes.
 class OutdatedSurvivor : public SnapshotLoss {
  protected:

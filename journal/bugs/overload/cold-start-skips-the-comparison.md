@@ -8,6 +8,7 @@
 benchmark cuts the power, and so did not show it.
 
 **Fix.** A new incarnation qualifies too. Such a member may have served since its start, so it reports digests only if it has stored all the seals and writers that it knows.
+A member of 0.5.0 lacks that check, as a model-run tester noticed, so the new case starts behind the [version gate](../../version-gate.md).
 
 | 250 real servers on 4 CPUs of a shared machine, two alternating runs | Connections | Packets | CPU seconds | Last volume read after |
 |---|---|---|---|---|
@@ -19,4 +20,4 @@ the manager in the third full run were not a fault.
 
 **Cost.** A shard whose members differ synchronizes one commit later.
 
-**Test.** `ColdStartCost.EqualReplicasDoNotSynchronizeAfterAKill`.
+**Test.** `ColdStartCost.EqualReplicasDoNotSynchronizeAfterAKill`, and `ColdStartInAnUpgrade.ComparesDigestsOnlyAfterAReboot` for the gate.

@@ -110,6 +110,7 @@ void Manager::refresh_observations() {
   const TimePoint now = observations.now = context_.get_time();
   observations.max_command_bytes = context_.group.get_max_command_bytes();
   observations.fleet_size = context_.server.membership.get_fleet_size();
+  observations.is_version_gate_open = context_.server.endpoint.is_version_gate_open();
   for (auto& [server_id, member] : observations.members) {
     if (member.is_silent())
       member.peer.unobserved_time = context_.server.monitor.find_state(server_id)->unobserved_time;

@@ -111,6 +111,7 @@ struct Observations {
   TimePoint now;
   TimePoint restart_time = TimePoint::min();  // See ServerContext.
   membership::FleetSize fleet_size;
+  bool is_version_gate_open = false;
   uint32_t server_count = 0;                // Those that are up, by gossip.
   size_t rack_count = 0;                    // Racks with such a server.
   uint64_t max_command_bytes = UINT64_MAX;  // See consensus::Group.

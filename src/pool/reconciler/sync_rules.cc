@@ -155,9 +155,11 @@ void complete_sync(ShardEditor& editor) {
 bool should_compare_members(const ShardEditor& editor) {
   const proto::ShardConfig& config = editor.get_config();
   const proto::ShardConfig& committed = editor.get_state().get_shards()[editor.get_index()].config();
-  // A restart with evidence of the disk keeps joined_number.
+  // A restart with evidence of the disk keeps joined_number. The member may then have served since its start, and the
+  // digests of 0.5.0 also cover the seals that it has not stored.
   const auto has_restarted = [&](const proto::ShardMember& replica, const proto::ShardMember& previous) {
-    return replica.joined_number() > committed.number() || replica.incarnation() != previous.incarnation();
+    return replica.joined_number() > committed.number() ||
+           (editor.get_observations().is_version_gate_open && replica.incarnation() != previous.incarnation());
   };
   if (!std::ranges::equal(config.replicas(), committed.replicas(), has_restarted)) return false;
   if (config.replicas_size() == 1 || is_moving(editor.get_shard())) return false;

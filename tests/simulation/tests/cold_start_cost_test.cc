@@ -10,6 +10,13 @@ class ColdStartCost : public testing::Test {
  protected:
   static constexpr uint64_t kStripeBlocks = 16;
 
+  explicit ColdStartCost(uint16_t first_server_version = rpc::kGatedProtocolVersion)
+      : cluster({.rack_count = 5,
+                 .servers_per_rack = 3,
+                 .configure_server = [=](size_t server_index, server::ServerOptions& options, ServerHardware&) {
+                   if (server_index == 0) options.version.max_protocol_version = first_server_version;
+                 }}) {}
+
   void write_all_shards(uint8_t byte) {
     for (uint64_t index = 0; index < shard_count; ++index)
       EXPECT_OK(cluster.write_block(pool_id, index * kStripeBlocks, make_block(byte)));
@@ -28,7 +35,7 @@ class ColdStartCost : public testing::Test {
     return pass_count - initial_count;
   }
 
-  LoadedCluster cluster{{.rack_count = 5, .servers_per_rack = 3}};
+  LoadedCluster cluster;
   PoolId pool_id = cluster.create_pool({.capacity_bytes = 128 * kMiB});
   uint64_t shard_count = cluster.get_pool_layout(pool_id).shards_size();
 };
@@ -46,6 +53,20 @@ TEST_F(ColdStartCost, ReplicasThatHaveMissedWritesSynchronizeAfterAKill) {
   EXPECT_GT(restart_all_processes(CrashKind::kKill), 0);
   for (uint64_t index = 0; index < shard_count; ++index)
     EXPECT_EQ(cluster.read_block(pool_id, index * kStripeBlocks).value(), make_block(2));
+}
+
+class ColdStartInAnUpgrade : public ColdStartCost {
+ protected:
+  ColdStartInAnUpgrade() : ColdStartCost(rpc::kGatedProtocolVersion - 1) {}
+};
+
+// A member of 0.5.0 that has served since its start reports the digest of seals that are only in its memory.
+TEST_F(ColdStartInAnUpgrade, ComparesDigestsOnlyAfterAReboot) {
+  write_all_shards(1);
+  cluster.advance_time(5s);
+  EXPECT_GE(restart_all_processes(CrashKind::kKill), shard_count);
+  cluster.advance_time(5s);
+  EXPECT_EQ(restart_all_processes(CrashKind::kPowerLoss), 0);
 }
 
 }  // namespace

@@ -410,6 +410,7 @@ TEST_F(GroupHostTest, RecordedDestructionOutlastsOrdinaryTombstones) {
 }
 
 TEST_F(GroupHostTest, RebuildsOnlyOnRequestAfterTheLostVotersAreFenced) {
+  max_protocol_version = rpc::kGatedProtocolVersion;
   create_group(12, 12);
   simulation.advance_time(1s);
   const std::vector<proto::ServerRef> voters = get_group().get_voters();
@@ -479,6 +480,20 @@ TEST_F(GroupHostTest, FormerVoterRecreatesTheGroupOnlyAboveItsOldTerms) {
   ASSERT_OK(recreate_group(1000));
   EXPECT_EQ(get_group().get_term(), 1000);
   expect_replicas(1, "b");
+}
+
+TEST_F(GroupHostTest, RecreatedGroupAddsAServerOnlyAfterItsUpgrade) {
+  add_servers(2, 2);
+  max_protocol_version = rpc::kGatedProtocolVersion;
+  add_servers(1, 3);
+  ASSERT_OK(simulation.run_task(
+      servers.back().host->create_group(kGroupId, GroupKind::kPool, "a", {}, {.first_position = 9})));
+  expect_replicas(1, "a");
+  for (const size_t index : {0, 1}) {
+    servers[index].crash_process();
+    start_server(servers[index]);
+  }
+  expect_replicas(3, "a");
 }
 
 TEST_F(GroupHostTest, RefusesACommandThatAMajorityCannotStore) {

@@ -63,7 +63,7 @@ class HostFleetTest : public testing::Test {
     const Address& address = server.reference.address();
     server.endpoint = *rpc::create_endpoint(server.process, {make_test_secret(), address});
     proto::ServerOffer offer;
-    offer.set_max_protocol_version(rpc::kGatedProtocolVersion);
+    offer.set_max_protocol_version(max_protocol_version);
     server.membership =
         *membership::start_membership(server.process, *server.endpoint, server.metadata, make_test_secret(),
                                       {server.reference, incarnation, offer, address, join_addresses});
@@ -84,6 +84,8 @@ class HostFleetTest : public testing::Test {
 
   simulation::Simulation simulation{GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 1U};
   std::vector<Address> join_addresses = {"server-0:1", "server-1:1", "server-2:1"};
+  // Of the servers that start from now on. The default keeps the version gate closed.
+  uint16_t max_protocol_version = rpc::kGatedProtocolVersion - 1;
   std::deque<TestServer> servers;
   simulation::SimulatedProcess& client_process = simulation.add_process("client");
   std::unique_ptr<rpc::Endpoint> client_endpoint = *rpc::create_endpoint(client_process, {make_test_secret()});

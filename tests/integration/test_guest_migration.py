@@ -150,8 +150,9 @@ def test_guest_of_the_previous_release_survives_the_upgrade(
     assert run_write(migrated, b"c") == 0
 
 
+@pytest.mark.parametrize("source_state", ["migrated", "paused", "exited"])
 def test_guest_migrates_with_its_claim_among_servers_of_the_previous_release(
-    binary: Path, stack: ExitStack, get_release_binary: Callable[[str], Path]
+    binary: Path, stack: ExitStack, get_release_binary: Callable[[str], Path], source_state: str
 ) -> None:
     fleet = stack.enter_context(run_fleet(get_release_binary("0.5.0")))
     fleet.start_cluster(rack_count=3)
@@ -163,11 +164,18 @@ def test_guest_migrates_with_its_claim_among_servers_of_the_previous_release(
     guest = FrontEnd(stack)
     guest.start_device(get_path(fleet, "source"))
     assert run_write(guest, b"a") == 0
-    guest.start_logging()
+    if source_state == "migrated":  # QEMU starts no logging for a paused guest.
+        guest.start_logging()
     guest.stop_device()
     migrated = guest.copy_guest()
+    if source_state == "exited":
+        guest.socket.close()
     migrated.start_device(get_path(fleet, "destination"))
-    assert run_write(migrated, b"b") == 0
+    status = run_write(migrated, b"b")
+    if source_state == "paused":
+        assert status == STATUS_IO_ERROR
+        pytest.xfail("a known issue in README.md")
+    assert status == 0
 
 
 def test_migrated_guest_waits_for_its_own_volume(fleet: Fleet, guest: FrontEnd) -> None:
@@ -268,6 +276,35 @@ def test_guest_from_before_a_rollback_is_refused_after_a_migration(
     later = later.copy_guest()
     later.start_device(get_path(fleet, "destination"))
     assert run_write(later, b"d") == 0
+
+
+def test_guest_from_after_a_rollback_migrates_from_a_gateway_of_the_previous_release(
+    fleet: Fleet, stack: ExitStack, get_release_binary: Callable[[str], Path]
+) -> None:
+    fleet.cli.run("snapshot", "create", f"{VOLUME}@first")
+    fleet.add_gateway("dead", name="dead")
+    writer = fleet.connect_volume(VOLUME, "dead")
+    writer.pwrite(b"a" * BLOCK_BYTES, 0)
+    fleet.kill_processes("dead")
+    wait_until(lambda: fleet.cli.run("volume", "rollback", f"{VOLUME}@first"), "the rollback", timeout_s=60)
+    fleet.stop_processes("source")
+    fleet.nodes["source"].binary = get_release_binary("0.5.0")
+    start_gateway(fleet, "source")
+    guest = FrontEnd(stack)
+    guest.start_device(get_path(fleet, "source"))
+    assert run_write(guest, b"b") == 0
+    guest.stop_device()
+
+    def migrate_and_write() -> int:
+        migrated = guest.copy_guest()
+        migrated.start_device(get_path(fleet, "destination"))
+        with migrated.socket:
+            return run_write(migrated, b"c")
+
+    assert migrate_and_write() == STATUS_IO_ERROR
+    fleet.cli.run("volume", "release", VOLUME, "--gateway=dead", "--cancel")
+    assert migrate_and_write() == 0
+    pytest.xfail("a known issue in README.md: the first migration should succeed too")
 
 
 def test_saved_guest_is_restored_together_with_its_snapshot(fleet: Fleet, guest: FrontEnd) -> None:

@@ -260,7 +260,6 @@ proto::HostRecord RollbackDetector::update_record() {
 void RollbackDetector::update_evidence() {
   const uint64_t verdict = (*memory_)[kVerdictIndex];
   const auto& addresses = history_.address_checksums();
-  const auto addresses_in_boot = addresses | std::views::take(history_.continued_count());
   evidence_.set_is_rolled_back(verdict == kRolledBack);
   evidence_.set_is_host_record_trusted(verdict == kRecordTrusted);
   evidence_.clear_continued_incarnations();
@@ -268,7 +267,7 @@ void RollbackDetector::update_evidence() {
   for (int index = 0; index < history_.incarnations_size(); ++index) {
     const bool is_matched = std::cmp_less(index, history_.matched_count());
     const bool is_rolled_back = index < addresses.size() && addresses[index] == kRolledBackChecksum;
-    const bool is_local = index >= addresses.size() || std::ranges::count(addresses_in_boot, addresses[index]) > 0;
+    const bool is_local = index >= addresses.size() || addresses[index] == addresses[0];
     if (std::cmp_less(index, history_.continued_count()) || (is_matched && verdict == kRecordTrusted) ||
         ((is_matched || !is_rolled_back) && verdict == kConfirmed)) {
       evidence_.add_continued_incarnations(history_.incarnations(index));

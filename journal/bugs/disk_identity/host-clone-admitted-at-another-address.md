@@ -5,7 +5,7 @@ address, while the original and a second replica were cut off. It acknowledged a
 
 **Cause.** A disk that matched its host record counted as rebooted at any address. That spared a real reboot at a new address the wait of 0.4.1.
 
-**Fix.** A server reports a match only for its incarnations at an address of the present boot, unless it runs with `--trust-host-record`. It is then a possible
+**Fix.** A server reports a match only for its incarnations at the present address, unless it runs with `--trust-host-record`. It is then a possible
 clone to every manager, also one of 0.5.0, and is admitted without an operator once the other replicas have stored its suspension. Otherwise the status
 names `server confirm`, which now also states that no other copy of the disk will run. That ends the wait of every possible clone, also on another host or
 without its record:
@@ -17,6 +17,9 @@ without its record:
 
 **Failed attempt.** Deciding this on the manager. It does not know that a server will trust its record 10 s later, and 28 of 1,500 seeds of `identities`
 lost their availability, all with that flag.
+
+**A wrong exception.** The first version also accepted the address of an earlier process in the same boot. A model-run tester showed that a clone
+which first starts with its original's `--advertise`, unseen by any peer, was then admitted at its own address.
 
 **Cost.** After a reboot at a new address, a shard with an absent replica or without a manager waits for `server confirm`. That is wider than the proof in two cases:
 [all replicas run without a manager](new-address-without-manager.md), and [the absent voter is a standby in the same rack](voteless-standby-blocks-new-address.md).

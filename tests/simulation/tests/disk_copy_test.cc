@@ -505,7 +505,8 @@ TEST_F(ThreeCopies, ConfirmationDoesNotCoverADiskThatLacksTheLatestIncarnation) 
   EXPECT_THAT(cluster_.get_pool_status(pool_id_).reasons(), Contains(HasSubstr("at its former address")));
 }
 
-TEST_F(ThreeCopies, RestartAtAnotherAddressAfterARebootIsNoClone) {
+// A clone may first start with its original's settings.
+TEST_F(ThreeCopies, RestartAtAnotherAddressAfterAnUnseenRebootMayBeAClone) {
   replicas_[1]->crash();
   const PartitionId partition_id = cluster_.get_network().isolate({&replicas_[0]->get_process()});
   replicas_[0]->crash(CrashKind::kPowerLoss);
@@ -514,7 +515,7 @@ TEST_F(ThreeCopies, RestartAtAnotherAddressAfterARebootIsNoClone) {
   replicas_[0]->get_options().listen_address = "moved:7000";
   restart_at_path(*replicas_[0], "");
   cluster_.get_network().heal(partition_id);
-  EXPECT_OK(write_value(2));
+  EXPECT_FALSE(write_value(2).ok());
 }
 
 TEST_F(ThreeCopies, NamesakeOfAnAbsentReplicaAdmitsNoClone) {

@@ -53,8 +53,10 @@ bool Synchronizer::is_sample_stale(const std::string& rack_name) const {
   return std::cmp_not_equal(live_count, count_live_servers(rack->summary));
 }
 
-// A fenced server must learn of its fence even if its host drops UDP.
+// A fenced server must learn of its fence even if its host drops UDP. A new server must not join this way, because it
+// would take data without knowing the racks.
 void Synchronizer::sync_without_datagrams() {
+  if (view_.get_cluster().get_record().cluster_id() == 0) return;
   Random& random = runtime_.get_random();
   const Rack& rack = std::next(view_.get_racks().begin(), random.draw_below(view_.get_racks().size()))->second;
   const proto::ServerRecord* peer = rack.draw_record(random);

@@ -5,5 +5,7 @@
 - **Cause:** Only datagrams told it of its fence, or of a recovery.
 - **Fix:** If no peer answers its datagrams at the start, it exchanges the cluster state over links before it serves. Any server
   repeats that with one known peer per probe period while it has received no datagram for three.
+- **Regression:** A model-run tester showed that new servers without UDP joined this way, took data, and knew no racks for its repair. Only a
+  server that belongs to a cluster now asks over links (`NewServerWithoutDatagrams.DoesNotJoin`).
 - **Cost:** A server without a manager whose peers are all silent serves up to 0.5 s later.
 - **Test:** The cases of `FencedServer.ServesNoGatewayThatHasMissedTheRecovery` without datagrams.

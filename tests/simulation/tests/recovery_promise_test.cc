@@ -185,6 +185,15 @@ INSTANTIATE_TEST_SUITE_P(Milliseconds, FencedServer,
                                          std::tuple(0, 300, false), std::tuple(1000, 300, false),
                                          std::tuple(40000, 20000, false)));
 
+TEST(NewServerWithoutDatagrams, DoesNotJoin) {
+  LoadedCluster cluster({.rack_count = 3, .servers_per_rack = 1});
+  // No datagram of the new server arrives, so it gets no reply either.
+  for (auto& [address, binding] : cluster.get_network().get_datagram_bindings()) binding.socket = nullptr;
+  SimulatedServer& added = cluster.add_server("added");
+  cluster.advance_time(1min);
+  EXPECT_EQ(added.get_instance()->get_membership().get_cluster_record().cluster_id(), 0);
+}
+
 // The parameter says whether the planted bug is enabled.
 class OldDiskWithoutAManager : public testing::TestWithParam<bool> {};
 

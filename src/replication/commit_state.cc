@@ -173,12 +173,12 @@ void CommitState::merge(const proto::CommitState& other) {
   set_incomplete_blocks(epoch, parse_extent_values(values, epoch).value_or(ExtentList()));
   drop_seals(decode_object<Version>(to_bytes(other.seal_floor())));
   const proto::LastWriter& writer = other.last_writer();
-  merge_last_writer(
-      {{writer.epoch(), writer.sequence()},
-       writer.writer_id(),
-       writer.has_earlier_writes(),
-       {writer.migration_epoch(), writer.migration_sequence()},
-       {writer.ring_digest(), static_cast<uint16_t>(writer.ring_writer_tag()), writer.is_ring_migrated()}});
+  merge_last_writer({{writer.epoch(), writer.sequence()},
+                     writer.writer_id(),
+                     writer.has_earlier_writes(),
+                     {writer.migration_epoch(), writer.migration_sequence()},
+                     {writer.ring_digest(), static_cast<uint16_t>(writer.ring_writer_tag()), writer.is_ring_migrated()},
+                     writer.zeroing_epoch()});
 }
 
 proto::CommitState make_last_writer_message(const LastWriter& record) {
@@ -194,6 +194,7 @@ proto::CommitState make_last_writer_message(const LastWriter& record) {
   writer.set_ring_digest(record.ring.digest);
   writer.set_ring_writer_tag(record.ring.writer_tag);
   writer.set_is_ring_migrated(record.ring.is_migrated);
+  writer.set_zeroing_epoch(record.zeroing_epoch);
   return message;
 }
 

@@ -29,10 +29,14 @@ struct LastWriter {
 
     bool operator==(const Ring&) const = default;
   } ring;
+  // The latest epoch above that of `version` in which a writer has zeroed unwritten blocks, which stores no version.
+  uint64_t zeroing_epoch = 0;
 
   bool operator==(const LastWriter&) const = default;
 
   [[nodiscard]] bool exists() const { return version != Version{}; }
+  // No writer has zeroed unwritten blocks in a higher epoch.
+  [[nodiscard]] uint64_t get_last_zeroing_epoch() const { return std::max(version.epoch, zeroing_epoch); }
   // Whether no other writer has written above `after`.
   [[nodiscard]] bool is_sole_writer(uint64_t id, Version after) const {
     return writer_id != kShared && writer_id == id && version <= after;
@@ -40,9 +44,11 @@ struct LastWriter {
 
   void merge(const LastWriter& other) {
     const Version migration = std::max(migration_version, other.migration_version);
+    const uint64_t zeroing = std::max(zeroing_epoch, other.zeroing_epoch);
     if (std::tuple(other.version, other.writer_id == kShared) > std::tuple(version, writer_id == kShared))
       *this = other;
     migration_version = migration;
+    zeroing_epoch = zeroing > version.epoch ? zeroing : 0;
   }
 };
 

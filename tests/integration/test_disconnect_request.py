@@ -53,6 +53,34 @@ def test_write_of_a_closed_socket_follows_an_earlier_writer(loopback_fleet: Flee
     assert read_blocks(fleet.connect_volume(export_name, "second"), [0, BLOCK_BYTES]) == {0: 2, BLOCK_BYTES: 2}
 
 
+@pytest.mark.parametrize("event", ["read", "snapshot", "restart", "zeroing"])
+def test_write_of_a_closed_socket_yields_only_to_a_change_in_a_later_epoch(loopback_fleet: Fleet, event: str) -> None:
+    """The block is unwritten, and the other gateway remains the last writer."""
+    fleet = loopback_fleet
+    fleet.start_cluster(rack_count=3)
+    export_name = fleet.create_volume("db", "1MiB", iops=100)
+    fleet.add_gateway("second", name="second")
+    earlier = fleet.connect_volume(export_name)
+    assert write_blocks(earlier, 1, [0]) == {0: 1}
+    handle = fleet.connect_volume(export_name, "second")
+    if event == "read":
+        assert read_blocks(earlier, [0]) == {0: 1}
+    elif event == "snapshot":
+        fleet.cli.run("snapshot", "create", "db/disk@first")
+    elif event == "restart":
+        fleet.restart_processes("r1s0")
+        fleet.wait_for_healthy_pool("db")
+    fleet.pause_processes("second")
+    handle.aio_pwrite(make_block(2, MIB // 2), MIB // 2)
+    handle.aio_disconnect()
+    shut_down_socket(handle, socket.SHUT_RDWR)
+    if event == "zeroing":
+        earlier.zero(MIB // 2, MIB // 2)
+    fleet.resume_processes("second")
+    versions = read_blocks(fleet.connect_volume(export_name, "second"), [MIB // 2])
+    assert versions == {MIB // 2: 0 if event == "zeroing" else 2}
+
+
 def test_client_that_awaits_its_reply_overwrites_another_gateway(loopback_fleet: Fleet) -> None:
     fleet = loopback_fleet
     fleet.start_cluster(rack_count=3)

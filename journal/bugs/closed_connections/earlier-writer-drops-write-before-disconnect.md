@@ -9,6 +9,10 @@
   hint. A probe without a fence leaves the other gateway free to zero unwritten blocks, which stores nothing.
 - **Cost:** The fences of the first requests move into the handshake, also for shards that the client never uses. A connection deposes
   another gateway once. The handshake waits up to 1.5 s for a shard that does not answer. Requests are unchanged.
-- **What remains:** Another gateway writes the block, or any block of its shard if this one was never written, while the connection is open.
-  The gateway cannot tell whether that preceded the close. The same holds for a shard that was down during the handshake.
-- **Test:** `test_write_of_a_closed_socket_follows_an_earlier_writer`.
+- **A gap,** from a second model-run tester: any later epoch, as for a reader, a snapshot or a server's restart, still dropped a write to an
+  unwritten block. The unchanged record did not show whether its writer had zeroed that block meanwhile. Such a zeroing now stores its epoch in
+  the record, which costs one durable round for the first one in an epoch, and 9 bytes. The members' memory of the last write was rejected,
+  because a restart erases it. A new version of the record would fail a resent write of the only guest.
+- **What remains:** While the connection is open, another gateway writes the block. If the block was never written, it suffices that another
+  writer registers in its shard, or zeroes unwritten blocks there. The gateway cannot tell whether that preceded the close. The same holds for a shard that was down during the handshake.
+- **Tests:** `test_write_of_a_closed_socket_follows_an_earlier_writer`, `test_write_of_a_closed_socket_yields_only_to_a_change_in_a_later_epoch`.

@@ -638,7 +638,7 @@ Task<Result<bool>> ShardSession::is_unwritten(BlockRange blocks, RequestOptions 
   // No version changes, so only the record can stop the earlier write of an abandoned connection.
   if (needs_registration(*admission->ownership, writer))
     FEDPOOL_CO_RETURN_IF_ERROR(co_await store_registration(*admission->ownership, writer, options.deadline));
-  writers_.record_skipped_zeroing();
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await writers_.record_skipped_zeroing(*admission->ownership, options.deadline));
   co_return true;
 }
 

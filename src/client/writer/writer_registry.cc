@@ -27,8 +27,10 @@ void WriterRegistry::detect_foreign_writes(const Ownership& ownership) {
     return;
   sole_after_ = replication::get_epoch_start(observed_epoch_);
   if (!record.exists() || (previous_epoch == 0 && record.writer_id == get_gateway_writer_id())) return;
-  foreign_writes_.add_writes(gateway_.runtime.get_time(), {replication::get_epoch_end(previous_epoch), true},
-                             gateway_.fence_count);
+  // The writer of an unchanged record may have written again, but only with versions unless the record says so.
+  const bool includes_unwritten = record.get_last_zeroing_epoch() > previous_epoch;
+  foreign_writes_.add_writes(gateway_.runtime.get_time(),
+                             {replication::get_epoch_end(previous_epoch), includes_unwritten}, gateway_.fence_count);
 }
 
 bool WriterRegistry::is_registered(const Ownership& ownership, uint64_t writer_id) const {
@@ -79,6 +81,20 @@ Task<Status> WriterRegistry::register_writer(Ownership& ownership, uint64_t writ
   if (!is_recent(writer_id)) recent_writer_ids_.push_back(writer_id);
   if (recent_writer_ids_.size() > kMaxRecentWriterCount) recent_writer_ids_.erase(recent_writer_ids_.begin());
   if (persistent != nullptr) persistent->finish_registration(shard_index);
+  co_return absl::OkStatus();
+}
+
+Task<Status> WriterRegistry::record_skipped_zeroing(Ownership& ownership, TimePoint deadline) {
+  const Mutex::Guard lock = co_await queue_.lock();
+  if (ownership.has_ended()) co_return make_epoch_ended_error();
+  if (confirmed_.get_last_zeroing_epoch() < ownership.get_epoch()) {
+    LastWriter record = confirmed_;
+    record.zeroing_epoch = ownership.get_epoch();
+    ownership.get_state().commit_state.merge_last_writer(record);
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await store_last_writer(ownership, record, deadline));
+    confirmed_ = record;
+  }
+  add_local_writes(/*origin_id=*/0, {kMaxVersion, true});
   co_return absl::OkStatus();
 }
 

@@ -29,8 +29,9 @@ class WriterRegistry {
                                TimePoint deadline);
   // Call for each attempt of a write. Returns a version after which no other writer has written.
   Version record_attempt(uint64_t writer_id, const RequestOrigin& origin, Version version);
-  // Call for a zeroing that stores nothing, because its blocks are unwritten.
-  void record_skipped_zeroing() { add_local_writes(/*origin_id=*/0, {kMaxVersion, true}); }
+  // Call for a registered writer's zeroing that stores nothing, because its blocks are unwritten. Fails as
+  // store_last_writer().
+  Task<Status> record_skipped_zeroing(Ownership& ownership, TimePoint deadline);
   // Returns what another client may have written after the tenant abandoned `origin`, if anything. Two connections of
   // this gateway have last written the same block at the fence `conflict_number`, or never if that is 0.
   [[nodiscard]] std::optional<SuspectVersions> find_later_writes(const RequestOrigin& origin,

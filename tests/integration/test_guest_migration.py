@@ -238,15 +238,20 @@ def test_idle_migrated_guest_is_refused_after_a_rollback(fleet: Fleet, guest: Fr
     assert run_write(migrated, b"b") == STATUS_IO_ERROR
 
 
-def test_guest_that_has_reconnected_after_a_rollback_is_refused_after_a_migration(
-    fleet: Fleet, guest: FrontEnd
+@pytest.mark.parametrize(
+    "has_reconnected",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="the rollback's ID does not migrate"))],
+)
+def test_guest_that_has_closed_its_socket_before_a_rollback_is_refused_after_a_migration(
+    fleet: Fleet, guest: FrontEnd, has_reconnected: bool
 ) -> None:
     fleet.cli.run("snapshot", "create", f"{VOLUME}@first")
     guest.socket.close()
     wait_until(lambda: fleet.cli.run("volume", "rollback", f"{VOLUME}@first"), "the rollback")
-    guest.start_device(get_path(fleet, "source"))
-    guest.get_capacity_bytes()
-    guest.stop_device()
+    if has_reconnected:
+        guest.start_device(get_path(fleet, "source"))
+        guest.get_capacity_bytes()
+        guest.stop_device()
     migrated = guest.copy_guest()
     migrated.start_device(get_path(fleet, "destination"))
     assert run_write(migrated, b"b") == STATUS_IO_ERROR

@@ -8,5 +8,9 @@
   resize has made live.
 - **Cost and limits:** if the survivor has also missed the resize, the old entries can be read at blocks that were not
   written since.
+- **Failed attempt** for that remainder: the cleanup clears the slots of such a cut although `slot_blocks` has changed. The old entry is then gone,
+  but so is an acknowledged write at those addresses (`CutThatARecoveryBringsBackChangesNoLiveBlock` fails). Only the version of the cut's
+  removal separates the two, and the survivor lacks that write. A fix would record it in the catalog for each shard before the resize; that is not built.
 - **Tests:** `OutdatedSurvivor.PreservesNothingForADeletedSnapshot`,
-  `SnapshotTest.CutThatARecoveryBringsBackChangesNoLiveBlock`, `SnapshotsInRecoveries`.
+  `SnapshotTest.CutThatARecoveryBringsBackChangesNoLiveBlock`, `SnapshotsInRecoveries`; for the remainder,
+  `KnownIssueEntryThatARecoveryBringsBackIsReadAsALiveBlock`.

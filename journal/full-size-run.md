@@ -157,13 +157,56 @@ Questions that one host cannot answer, because its processors and not the produc
 1. Rehearsal, 1,800 servers on 45 machines: do the cheaper and paced moves leave the window of the repair as good as the others, and does the harness work with churn?
 2. Full size: with 20,000 moves, is every window within 1.5 times the lateness before the failure, are untouched pools left alone, and does a cold start end within 60 s? Where does the system break now?
 
+The rehearsal ran a test build of 0dc3ea15. It scored 0.998 for bystanders and 0.999 for affected pools. No request was late before the failure, 0.004% in the worst window of the repair, and 0.34% when the rack returned,
+beside an echo whose p99.9 was then 42 ms. The repair ended 39 s after the pause, and the cold start after 8 / 14 / 49 s. Five moves of untouched pools went to the added server.
+
+The full run was at 4601a66c, on 450 machines with 4 cores. A server is killed at the start, a rack of 400 is paused from second 40 to 170, and a server drains and another arrives at second 60. One run.
+**The window of the moves is gone. Attainment was 0.93 for bystanders and 0.81 for affected pools,** after 0.82 and 0.71, on worse machines: the echo's p99 was 65 to 120 ms instead of 30 to 85, and 20 machines had 25% to 53% steal.
+No block was wrong, and no server was overcommitted.
+
+| Windows | Late requests: bystanders; affected pools | p99 of bystanders; of the echo |
+|---|---|---|
+| The four before the failure | 1.3% to 1.7%; 1.0% to 1.8% | 93 to 185 ms; 101 to 120 ms |
+| The failure itself | 1.4%; 1.9% | 110 ms; 101 ms |
+| The twelve of the repair | 0.8% to 1.4%; 0.4% to 1.5% (before: **9.4%; 16%**) | 66 to 131 ms; 66 to 101 ms |
+| The rack's return | 1.9%; 1.2% | 220 ms; 101 ms |
+
+The worst window has 1.33 times the mean lateness before the failure for bystanders, and 1.44 times for affected pools.
+
+| Phase | Limit | Half / 90% / last | Computing | Sending | Stolen | Waiting | Waiting for, and why the last were last |
+|---|---|---|---|---|---|---|---|
+| Join, until all are listed | 0.1 s | 16 s | 10% | 11% | 5% | 75% | Gossip and the operator's listings |
+| Create 4,000 pools | 9 s | 21 / 26 / 46 s | 15% | 13% | 5% | 67% | Creations in turn. Two timed out. |
+| Create the volumes | 7 s | 89 / 95 / 99 s | 3% | 8% | 3% | 87% | The 40 TB pool, 790 of whose attempts timed out or found no manager. |
+| Attach, and write the working sets | 18 s | 67 / 76 / 77 s | 16% | 17% | 5% | 61% | That pool had 172 of the 180 attempts that failed or that our timeout ended. |
+| 323,000 requests a second | | 1.4% late | 16% | 25% | 6% | 52% | The tunnels of slow machines. The busiest was 3% idle. |
+| Repair 400 servers, by pool | 20 s of grace and 0.4 s of copying | 86 / 113 / 154 s | 18% | 25% | 6% | 51% | Their turns, for 19,786 moves. The last had lost their majority. |
+| Cold start until a read, by volume | 17 s | 9 / 43 / 70 s | 19% | 18% | 5% | 58% | Not diagnosed. 124 handshakes a second per machine, and 3,392 elections. |
+
+| Mean ms of a write | Gateway | Failover | Link | Server | Disk | Limit: echo and disk |
+|---|---|---|---|---|---|---|
+| Before the failure: typical | 0.01 | 0 | 3.6 | 0.16 | 0.8 | 3.7 |
+| Slowest 1% | 72 | 7 | 514 | 1.4 | 1.5 | Over 100 |
+| During the failure: typical | 0.01 | 0 | 3.5 | 0.15 | 0.8 | 3.6 |
+| Slowest 1% | 211 | 112 | 574 | 24 | 3.6 | Over 90 |
+
+**Where it breaks now.** One machine of another rack was in effect down too: 41% of its echoes took over a second.
+
+- Shards with replicas there and in the paused rack had no majority. Up to 22 pools were unavailable, 925 requests failed, and the longest took 104 s. The status named those servers for the widest pool; we did not trace each error.
+  The load also dropped 42,800 of 61 million requests at its queue limit, nearly all on three machines.
+- Untouched pools had 229 moves and 5 elections. By each pool's last event, 178 moves left that machine, 9 left two other slow ones, and most of the rest went to the added server.
+- **The repair takes 86 s instead of 30 s although half of the processors are idle.** [The pacing](config-pacing.md) compares the median round trip with 1.5 ms, and this network has 3 ms without any queue. So it chose nearly its widest
+  spread. A shorter one would probably keep the lateness, but that needs another run. While a shard waited for its turn, the status said that it waited for the grace period.
+- **A wide pool waits for its slowest voter or manager.** 630 of the 40 TB pool's timed-out creations named one machine, whose median echo was 110 ms. Its manager changed at least twice.
+
+A test of the scripts on 6 machines lost a sixth of its 240 servers at once. Its processors were then 84% busy, and 5% to 23% of the requests were late, so the pacing does not protect a small fleet of slow machines.
+
 ## What stands in the way
 
-1. **These machines cannot show the target.** The bare echo's p99 was 30 to 85 ms, and the pools' targets are 50 and 100 ms. A typical write is within 1.4 ms of the echo and the disk. Our p99 is
-   about 1.5 times the echo's. Half of the busy time is the tunnel's, and [tenant traffic](sparse-traffic.md) is near the packets that TCP needs.
-2. **A rack's moves start together.** 20,000 moves within about 10 s, each with fences, synchronizations and commits, make the one window in which the product, not the machine, misses. A wider
-   spread seems to remove most of that. It should follow the number of failed servers, which gossip knows, and is a fixed time instead.
-3. **A cold start is limited by handshakes and elections on slow machines.** 90% of the volumes serve after 40 s, and the last after 77 s.
+1. **These machines cannot show the target.** The bare echo's p99 was 65 to 120 ms, and the pools' targets are 50 and 100 ms. A typical write is within 1 ms of the echo and the disk. Our p99 is
+   about 1.1 times the echo's. Half of the busy time is the tunnel's, and [tenant traffic](sparse-traffic.md) is near the packets that TCP needs.
+2. **The spread of a rack's moves follows the round trip, not its queue.** It costs a minute of redundancy on a slow but idle network.
+3. **A cold start is limited by handshakes and elections on slow machines.** 90% of the volumes serve after 43 s, and the last after 70 s.
 4. **One manager creates 27 volumes a second** in a pool on 800 servers, seven times below the limit.
 
 Of the 580 datagrams a second that a machine of the second run sent under load, 400 were the echo probe's. We first took them for gossip.

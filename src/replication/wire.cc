@@ -52,6 +52,8 @@ bool parse_trailer(ByteSpan trailer, Request& request) {
 
 bool has_valid_body(const Request& request) {
   const BlockRange blocks = request.header.blocks;
+  // Its payload is a serialized ShardConfig.
+  if (request.header.type == FrameType::kConfigNotice) return request.checksums.empty();
   if (request.data.size() != request.checksums.size() * kBlockBytes) return false;
   switch (request.header.type) {
     case FrameType::kWrite:
@@ -66,7 +68,6 @@ bool has_valid_body(const Request& request) {
     case FrameType::kPing:
     case FrameType::kRelease:
     case FrameType::kReleaseRequest:
-    case FrameType::kConfigNotice:
       return true;
     default:
       return false;

@@ -103,7 +103,7 @@ void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {
 }
 
 void FrameRouter::notify_owner(rpc::Link& link, ByteSpan header_bytes, const Buffer& payload) {
-  const std::optional<replication::Request> request = replication::parse_request(header_bytes, {});
+  const std::optional<replication::Request> request = replication::parse_request(header_bytes, payload);
   if (!request) return;
   replication::RequestHeader header = request->header;
   const auto owner = owners_.find(header.owner_id);

@@ -228,7 +228,10 @@ class Host final : public GroupHost, private ReplicaOwner {
     if (response.ok() && response->has_reply()) deliver_message(response->reply()).IgnoreError();
     GroupReplica* replica = find_replica(group_id);
     if (!response.ok() || replica == nullptr) co_return;
-    if (response->has_free_metadata_bytes()) replica->record_free_bytes(recipient_id, response->free_metadata_bytes());
+    if (response->has_free_metadata_bytes()) {
+      const uint64_t state_bytes = response->free_metadata_bytes();
+      replica->record_free_space(recipient_id, {state_bytes, std::max(state_bytes, response->free_log_bytes())});
+    }
     if (response->is_destroyed()) replica->discard_replica(true);
   }
 
@@ -259,7 +262,9 @@ class Host final : public GroupHost, private ReplicaOwner {
     const proto::RaftMessage& message = request.message();
     if (GroupReplica* replica = find_replica(group_id)) {
       replica->handle_message(message);
-      response.set_free_metadata_bytes(replica->get_local_free_bytes());
+      const GroupReplica::FreeSpace space = replica->get_local_free_space();
+      response.set_free_metadata_bytes(space.state_bytes);
+      response.set_free_log_bytes(space.log_bytes);
     } else if (!response.is_destroyed() && (message.has_append() || message.has_vote() || message.has_probe())) {
       // This server may also be a voter whose disk is older than the group.
       start_replica(group_id, kind).handle_message(message);

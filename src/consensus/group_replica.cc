@@ -16,8 +16,8 @@ using StopReason = ReplicaOwner::StopReason;
 constexpr uint64_t kMinCompactionBytes = 4 * kKiB;
 // The same, on a server that is short of metadata space.
 constexpr uint64_t kMinUrgentCompactionBytes = kKiB;
-// A snapshot is one message. The rest of it is for entries, and for the growth of the state during repairs.
-constexpr uint64_t kMaxSnapshotBytes = rpc::kMaxFramePayloadBytes / 4 * 3;
+// A snapshot is one message. The rest of it is for entries.
+constexpr uint64_t kMaxSnapshotBytes = rpc::kMaxFramePayloadBytes - kMiB;
 constexpr Duration kSearchRoundInterval = 1s;
 constexpr uint64_t kEntryOverheadBytes = 64;
 // A command up to this size may use the last of the metadata space, because it may be the one that frees space.
@@ -89,25 +89,26 @@ void GroupReplica::discard_replica(bool is_destroyed) {
   iteration_timer_.post();
 }
 
-void GroupReplica::record_free_bytes(ServerId server_id, uint64_t free_bytes) {
-  free_bytes_by_voter_[server_id] = free_bytes;
-  std::erase_if(free_bytes_by_voter_,
+void GroupReplica::record_free_space(ServerId server_id, FreeSpace space) {
+  free_space_by_voter_[server_id] = space;
+  std::erase_if(free_space_by_voter_,
                 [&](const auto& entry) { return !is_voter(node_.get_log().get_config(), entry.first); });
 }
 
-uint64_t GroupReplica::get_local_free_bytes() const {
+GroupReplica::FreeSpace GroupReplica::get_local_free_space() const {
   const store::MetadataStore& metadata = context_.metadata;
   // The next compaction writes the whole snapshot and deletes the entries in one commit.
   const uint64_t compaction_bytes = node_.get_log().get_snapshot().state().size() + 2 * applied_bytes_;
   const uint64_t max_bytes = std::min(metadata.get_max_commit_bytes(), kMaxSnapshotBytes);
-  return std::min(metadata.get_metadata_free_bytes(store::MetadataUse::kRepair),
-                  max_bytes - std::min(max_bytes, compaction_bytes));
+  const uint64_t commit_bytes = max_bytes - std::min(max_bytes, compaction_bytes);
+  return {.state_bytes = std::min(metadata.get_metadata_free_bytes(store::MetadataUse::kRepair), commit_bytes),
+          .log_bytes = std::min(metadata.get_metadata_free_bytes(store::MetadataUse::kOverflow), commit_bytes)};
 }
 
 uint64_t GroupReplica::get_free_bytes() const {
-  uint64_t free_bytes = get_local_free_bytes();
-  for (const auto& [server_id, voter_bytes] : free_bytes_by_voter_) {
-    if (peers_.is_responsive(server_id)) free_bytes = std::min(free_bytes, voter_bytes);
+  uint64_t free_bytes = get_local_free_space().state_bytes;
+  for (const auto& [server_id, space] : free_space_by_voter_) {
+    if (peers_.is_responsive(server_id)) free_bytes = std::min(free_bytes, space.state_bytes);
   }
   return free_bytes;
 }
@@ -116,10 +117,10 @@ std::vector<proto::ServerRef> GroupReplica::list_full_voters(uint64_t min_free_b
   std::vector<proto::ServerRef> voters = get_voters();
   std::erase_if(voters, [&](const proto::ServerRef& voter) {
     if (voter.server_id() == context_.monitor.get_local_state().server.server_id())
-      return get_local_free_bytes() >= min_free_bytes;
-    const auto entry = free_bytes_by_voter_.find(get_server_id(voter));
-    return entry == free_bytes_by_voter_.end() || !peers_.is_responsive(entry->first) ||
-           entry->second >= min_free_bytes;
+      return get_local_free_space().state_bytes >= min_free_bytes;
+    const auto entry = free_space_by_voter_.find(get_server_id(voter));
+    return entry == free_space_by_voter_.end() || !peers_.is_responsive(entry->first) ||
+           entry->second.state_bytes >= min_free_bytes;
   });
   return voters;
 }
@@ -132,10 +133,10 @@ void GroupReplica::set_evicted_voters(std::set<ServerId> server_ids) {
 // An entry that a majority cannot store would block the group for good.
 uint64_t GroupReplica::get_max_command_bytes() const {
   const uint64_t majority_bytes = get_majority_value(node_.get_log().get_config(), [&](ServerId server_id) {
-    const auto entry = free_bytes_by_voter_.find(server_id);
-    return entry == free_bytes_by_voter_.end() ? UINT64_MAX : entry->second;
+    const auto entry = free_space_by_voter_.find(server_id);
+    return entry == free_space_by_voter_.end() ? UINT64_MAX : entry->second.log_bytes;
   });
-  return std::max(kMaxSmallCommandBytes, std::min(get_local_free_bytes(), majority_bytes) / 2);
+  return std::max(kMaxSmallCommandBytes, std::min(get_local_free_space().log_bytes, majority_bytes) / 2);
 }
 
 bool GroupReplica::is_current() const {
@@ -338,7 +339,7 @@ void GroupReplica::apply_committed_entries() {
 
 void GroupReplica::maybe_compact_log() {
   const uint64_t snapshot_bytes = node_.get_log().get_snapshot().state().size();
-  const uint64_t max_log_bytes = std::min(snapshot_bytes, get_local_free_bytes() / 2) / 2;
+  const uint64_t max_log_bytes = std::min(snapshot_bytes, get_local_free_space().state_bytes / 2) / 2;
   const bool is_space_scarce = context_.metadata.get_metadata_free_bytes(store::MetadataUse::kGrowth) == 0;
   const bool is_due =
       is_space_scarce ? !is_snapshot_minimal_ || applied_bytes_ > std::max(kMinUrgentCompactionBytes, max_log_bytes / 4)

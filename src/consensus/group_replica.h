@@ -38,6 +38,11 @@ class ReplicaOwner {
 // Connects a RaftNode to the disk, the network, the failure detector and a state machine.
 class GroupReplica final : public Group {
  public:
+  struct FreeSpace {
+    uint64_t state_bytes = 0;  // By how much the state can grow.
+    uint64_t log_bytes = 0;    // By how much the log can. That includes space which the state cannot take.
+  };
+
   // Resumes from the stored state, if there is one.
   GroupReplica(const HostContext& context, ReplicaOwner& owner, GroupKind kind, GroupId group_id,
                const StateMachineFactory& factory, const proto::RaftHardState& initial_state);
@@ -50,13 +55,12 @@ class GroupReplica final : public Group {
   void handle_evidence_change();
   // See proto::RebuildGroupRequest.
   void permit_rebuild(const std::set<ServerId>& lost_ids, const std::set<ServerId>& skipped_ids);
-  void record_free_bytes(ServerId server_id, uint64_t free_bytes);
+  void record_free_space(ServerId server_id, FreeSpace space);
   // Returns false if this server still leads although another voter could.
   bool transfer_leadership();
 
   [[nodiscard]] bool has_state_machine() const { return state_machine_ != nullptr; }
-  // Returns by how much the state of this replica can grow.
-  [[nodiscard]] uint64_t get_local_free_bytes() const;
+  [[nodiscard]] FreeSpace get_local_free_space() const;
   [[nodiscard]] GroupKind get_kind() const { return kind_; }
   [[nodiscard]] const RaftStorage& get_storage() const { return storage_; }
   [[nodiscard]] const RaftNode& get_node() const { return node_; }
@@ -147,7 +151,7 @@ class GroupReplica final : public Group {
   bool has_lost_quorum_ = false;
   bool has_seen_leader_ = false;
   std::string notified_config_;
-  std::map<ServerId, uint64_t> free_bytes_by_voter_;
+  std::map<ServerId, FreeSpace> free_space_by_voter_;
   std::set<std::string> awaited_servers_;
   std::set<ServerId> skipped_ids_;  // See proto::RebuildGroupRequest.
   bool is_rebuild_permitted_ = false;

@@ -220,7 +220,7 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
     // Another voter may have a smaller metadata map than this server.
     const uint64_t max_shard_count =
         std::ranges::count_if(context_.state.get_shards(), &proto::ShardRecord::has_config) +
-        context_.group.get_free_bytes() / kMetadataBytesPerShard;
+        std::min(context_.group.get_free_bytes(), get_free_record_bytes(context_.state)) / kMetadataBytesPerShard;
     return std::clamp<uint64_t>(max_shard_count, 1, context_.server.choose_shard_count(target));
   };
   FEDPOOL_CO_RETURN_IF_ERROR(

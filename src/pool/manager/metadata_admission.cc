@@ -13,6 +13,43 @@ namespace {
 // From the end of the last move. The pool may lack a voter or a standby meanwhile, and a later change evicts again.
 constexpr Duration kEvictionDuration = 1min;
 
+// A Raft snapshot is one message of at most 32 MiB. Creations and growth stop at the first limit. The second exceeds it
+// by a claim, a release and a rollback of each of kMaxVolumeCount volumes, and leaves space for the usage and the log.
+constexpr uint64_t kMaxCreatedRecordBytes = 24 * kMiB;
+constexpr uint64_t kMaxRecordBytes = 29 * kMiB;
+
+uint64_t sum_label_bytes(const proto::VolumeLayout& volume) {
+  constexpr uint64_t kFramingBytes = 3;
+  uint64_t byte_count = 0;
+  for (const proto::Label& label : volume.labels()) byte_count += kFramingBytes + label.ByteSizeLong();
+  return byte_count;
+}
+
+int count_foreign_clones(const proto::VolumeLayout& volume) {
+  int clone_count = 0;
+  for (const proto::VolumeSnapshot& snapshot : volume.snapshots()) clone_count += snapshot.foreign_clones_size();
+  return clone_count;
+}
+
+// Whether `changed` extends one of the lists that a tenant can extend at will. A field that is not named here is never
+// refused, so its size must be bounded.
+bool is_growth(const proto::VolumeLayout& stored, const proto::VolumeLayout& changed) {
+  // The release of a holder only moves its name, and the first other release is as small as a claim.
+  const int free_release_count = std::max(
+      1, stored.exclusive().released_gateways_size() + (stored.exclusive().holder().empty() ? 0 : 1));
+  return changed.size_bytes() > stored.size_bytes() || changed.segments_size() > stored.segments_size() ||
+         changed.snapshots_size() > stored.snapshots_size() || sum_label_bytes(changed) > sum_label_bytes(stored) ||
+         count_foreign_clones(changed) > count_foreign_clones(stored) ||
+         changed.exclusive().released_gateways_size() > free_release_count;
+}
+
+bool is_creation_or_growth(const ReplicatedState& state, const proto::PoolCommand& command) {
+  return !command.credentials().empty() || std::ranges::any_of(command.volumes(), [&](const auto& volume) {
+    const proto::VolumeLayout* stored = state.find_volume(VolumeId{volume.volume_id()});
+    return stored == nullptr || is_growth(*stored, volume);
+  });
+}
+
 uint64_t compute_catalog_growth(const ReplicatedState& state, const proto::PoolCommand& command) {
   uint64_t old_bytes = 0;
   uint64_t new_bytes = 0;
@@ -94,9 +131,22 @@ void review_evicted_servers(ManagerContext& context) {
     set_evicted_servers(context, {});
 }
 
+uint64_t get_free_record_bytes(const ReplicatedState& state) {
+  return kMaxCreatedRecordBytes - std::min(kMaxCreatedRecordBytes, state.get_record_bytes());
+}
+
 Status check_metadata_space(ManagerContext& context, const proto::PoolCommand& command,
                             absl::FunctionRef<void(ServerId)> handle_shortage) {
   const uint64_t added_bytes = compute_catalog_growth(context.state, command);
+  std::map<ServerId, uint64_t> seal_bytes = compute_seal_growth(context.state, command);
+  const bool is_refusable = !seal_bytes.empty() || is_creation_or_growth(context.state, command);
+  const uint64_t max_bytes = is_refusable ? kMaxCreatedRecordBytes : kMaxRecordBytes;
+  if (added_bytes > 0 && context.state.get_record_bytes() + added_bytes > max_bytes) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the catalog of pool {} has the maximum of {}; delete volumes, snapshots, labels or credentials",
+                    context.state.get_header().name(), format_size(max_bytes)));
+  }
+  if (!is_refusable) return absl::OkStatus();
   const auto make_error = [&](const std::string& server_name, uint64_t needed_bytes, uint64_t free_bytes) {
     return absl::ResourceExhaustedError(fmt::format(
         "the change to pool {} needs {} of metadata space on {}, which has {} for it; delete "
@@ -105,7 +155,6 @@ Status check_metadata_space(ManagerContext& context, const proto::PoolCommand& c
   };
   Status status;
   ServerRacks full_servers;
-  std::map<ServerId, uint64_t> seal_bytes = compute_seal_growth(context.state, command);
   for (const auto& [server_id, member] : context.observations.members) {
     const uint64_t needed_bytes = added_bytes + seal_bytes[server_id];
     if (member.is_silent() || member.free_metadata_bytes >= needed_bytes) continue;

@@ -34,8 +34,8 @@ proto::PoolCommand UsageRecorder::take_command() {
     proto::UsageBatch batch = std::move(batches_.extract(batches_.begin()).mapped());
     if (!is_active || batch.sequence() <= get_recorded_sequence(usage, batch.session_id())) continue;
     byte_count += batch.ByteSizeLong();
-    // Usage must not take the metadata space that a repair needs. The gateway goes on counting meanwhile.
-    if (byte_count > context_.group.get_free_bytes() / 2) break;
+    // The gateway repeats the batch. The other half is for the framing.
+    if (byte_count > context_.group.get_max_command_bytes() / 2) break;
     *command.add_usage_batches() = std::move(batch);
   }
   return command;

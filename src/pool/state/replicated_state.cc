@@ -34,11 +34,6 @@ auto find_credential_position(auto& credentials, std::string_view identity) {
   });
 }
 
-// The key of its entry repeats the identity.
-uint64_t get_entry_bytes(const proto::PoolCredential& credential) {
-  return kCatalogEntryBytes + credential.identity().size() + credential.ByteSizeLong();
-}
-
 void convert_stored_shard(proto::ShardRecord& shard) {
   if (shard.has_config()) replication::convert_stored_config(*shard.mutable_config());
 }
@@ -65,8 +60,11 @@ ReplicatedState::ReplicatedState(proto::PoolSnapshot snapshot)
     replication::compact_volume(volume);
     index_volume(volume, 1);
   }
-  std::ranges::for_each(*snapshot_.mutable_shards(), convert_stored_shard);
-  for (const proto::PoolCredential& credential : snapshot_.credentials()) catalog_bytes_ += get_entry_bytes(credential);
+  for (proto::ShardRecord& shard : *snapshot_.mutable_shards()) {
+    convert_stored_shard(shard);
+    record_bytes_ += shard.ByteSizeLong();
+  }
+  for (const proto::PoolCredential& credential : snapshot_.credentials()) count_credential(credential, 1);
   if (snapshot_.has_header()) extract_header_credentials();
 }
 
@@ -90,6 +88,7 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
     *snapshot_.mutable_plan() = command.plan();
     for (int index = snapshot_.shards_size(); index < command.plan().capacity_bytes_size(); ++index) {
       snapshot_.add_shards()->set_shard_index(index);
+      record_bytes_ += snapshot_.shards(index).ByteSizeLong();
     }
     allocated_bytes_.resize(snapshot_.shards_size());
     object_counts_.resize(snapshot_.shards_size());
@@ -115,10 +114,13 @@ Status ReplicatedState::apply_command(const proto::PoolCommand& command) {
 void ReplicatedState::apply_shard(const proto::ShardRecord& shard) {
   proto::ShardRecord& stored = snapshot_.mutable_shards()->at(static_cast<int>(shard.shard_index()));
   const bool is_config_changed = stored.config().number() != shard.config().number();
+  record_bytes_ -= stored.ByteSizeLong();
   convert_stored_shard(stored = shard);
-  if (!is_config_changed) return;
-  stored.set_config_revision(snapshot_.revision());
-  snapshot_.set_layout_revision(snapshot_.revision());
+  if (is_config_changed) {
+    stored.set_config_revision(snapshot_.revision());
+    snapshot_.set_layout_revision(snapshot_.revision());
+  }
+  record_bytes_ += stored.ByteSizeLong();
 }
 
 void ReplicatedState::apply_volumes(const proto::PoolCommand& command) {
@@ -146,13 +148,13 @@ void ReplicatedState::extract_header_credentials() {
   proto::PoolHeader& header = *snapshot_.mutable_header();
   if (header.omits_credentials()) return;
   auto& credentials = *snapshot_.mutable_credentials();
-  for (const proto::PoolCredential& credential : credentials) catalog_bytes_ -= get_entry_bytes(credential);
+  for (const proto::PoolCredential& credential : credentials) count_credential(credential, -1);
   credentials.Swap(header.mutable_credentials());
   header.clear_credentials();
   header.set_omits_credentials(true);
   std::sort(credentials.pointer_begin(), credentials.pointer_end(),
             [](const auto* first, const auto* second) { return first->identity() < second->identity(); });
-  for (const proto::PoolCredential& credential : credentials) catalog_bytes_ += get_entry_bytes(credential);
+  for (const proto::PoolCredential& credential : credentials) count_credential(credential, 1);
   snapshot_.set_revocation_revision(snapshot_.catalog_revision());  // The list may omit an earlier credential.
   catalog_change_base_ = std::max(catalog_change_base_, snapshot_.revision());
 }
@@ -162,7 +164,7 @@ void ReplicatedState::apply_credentials(const proto::PoolCommand& command) {
   for (const std::string& identity : command.revoked_identities()) {
     FEDPOOL_CHECK(find_credential(identity) != nullptr, "the revoked identity={} has no credential", identity);
     const auto stored = find_credential_position(credentials, identity);
-    catalog_bytes_ -= get_entry_bytes(*stored);
+    count_credential(*stored, -1);
     credentials.erase(stored);
     snapshot_.set_revocation_revision(snapshot_.revision());
     record_catalog_change(identity);
@@ -173,7 +175,7 @@ void ReplicatedState::apply_credentials(const proto::PoolCommand& command) {
     const auto index = find_credential_position(credentials, credential.identity()) - credentials.begin();
     *credentials.Add() = credential;
     std::rotate(credentials.pointer_begin() + index, credentials.pointer_end() - 1, credentials.pointer_end());
-    catalog_bytes_ += get_entry_bytes(credential);
+    count_credential(credential, 1);
     record_catalog_change(credential.identity());
   }
 }
@@ -216,7 +218,9 @@ void ReplicatedState::index_volume(const proto::VolumeLayout& volume, int sign) 
   } else {
     name_index_.erase(volume.name());
   }
-  catalog_bytes_ += sign * (kCatalogEntryBytes + volume.ByteSizeLong());
+  const uint64_t encoded_bytes = volume.ByteSizeLong();
+  record_bytes_ += sign * encoded_bytes;
+  catalog_bytes_ += sign * (kCatalogEntryBytes + encoded_bytes);
   std::vector<uint64_t> volume_bytes(allocated_bytes_.size());
   add_allocated_bytes(volume, volume_bytes);
   const bool is_preserved = replication::has_unexpired_snapshot(volume);
@@ -225,6 +229,13 @@ void ReplicatedState::index_volume(const proto::VolumeLayout& volume, int sign) 
     allocated_bytes_[index] += sign * volume_bytes[index];
     object_counts_[index] += volume_bytes[index] > 0 ? sign : 0;
   }
+}
+
+void ReplicatedState::count_credential(const proto::PoolCredential& credential, int sign) {
+  const uint64_t encoded_bytes = credential.ByteSizeLong();
+  record_bytes_ += sign * encoded_bytes;
+  // The key of its entry repeats the identity.
+  catalog_bytes_ += sign * (kCatalogEntryBytes + credential.identity().size() + encoded_bytes);
 }
 
 uint64_t ReplicatedState::get_min_grant_bytes(uint32_t shard_index) const {

@@ -52,6 +52,8 @@ class ReplicatedState {
   [[nodiscard]] const std::vector<uint64_t>& get_preserved_volume_bytes() const { return preserved_volume_bytes_; }
   // Returns the metadata space that the volumes and credentials take in a member's catalog.
   [[nodiscard]] uint64_t get_catalog_bytes() const { return catalog_bytes_; }
+  // Returns the encoded size of the volumes, the credentials and the shard records, which is most of a snapshot.
+  [[nodiscard]] uint64_t get_record_bytes() const { return record_bytes_; }
   // Returns the capacity that a replica of the shard needs for those bytes and objects.
   [[nodiscard]] uint64_t get_min_grant_bytes(uint32_t shard_index) const;
   // Returns the grant, without an identifier, for one replica of the shard: as the plan requires it, or for another
@@ -73,6 +75,7 @@ class ReplicatedState {
   void record_catalog_change(CatalogKey key);
   // `sign` is -1 for a volume that is deleted or replaced. Requires a compacted volume.
   void index_volume(const proto::VolumeLayout& volume, int sign);
+  void count_credential(const proto::PoolCredential& credential, int sign);
 
   proto::PoolSnapshot snapshot_;
   VolumeNameIndex name_index_;
@@ -80,6 +83,7 @@ class ReplicatedState {
   std::vector<uint64_t> object_counts_;
   std::vector<uint64_t> preserved_volume_bytes_;
   uint64_t catalog_bytes_ = 0;
+  uint64_t record_bytes_ = 0;
   // Every change of a record after catalog_change_base_, with its revision, oldest first.
   std::deque<std::pair<uint64_t, CatalogKey>> catalog_changes_;
   uint64_t catalog_change_base_ = 0;

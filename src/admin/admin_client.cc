@@ -328,17 +328,19 @@ Task<Result<proto::PoolLayout>> AdminClient::fetch_current_layout(std::string po
   if (layout.ok() && scope_) hide_foreign_sources(*layout);
   if (!absl::IsUnavailable(layout.status())) co_return layout;
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
-  if (!pool.ok() || !(co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool})).front().is_deleting()) {
+  if (!pool.ok() || !(co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool}, {.omits_volumes = true}))
+                         .front()
+                         .is_deleting()) {
     co_return layout;
   }
   co_return absl::NotFoundError(fmt::format("the deletion of pool {} is recorded but not confirmed", pool_name));
 }
 
-Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name) {
+Task<Result<proto::PoolStatus>> AdminClient::get_pool(std::string pool_name, bool has_volumes) {
   const Result<proto::PoolRef> pool = co_await find_pool(pool_name);
   if (!pool.ok()) co_return pool.status();
-  std::vector<proto::PoolStatus> statuses =
-      co_await pool::fetch_pool_statuses(runtime_, endpoint_, {*pool}, {.waits_for_late_manager = true});
+  std::vector<proto::PoolStatus> statuses = co_await pool::fetch_pool_statuses(
+      runtime_, endpoint_, {*pool}, {.omits_volumes = !has_volumes, .waits_for_late_manager = true});
   co_await pool::inspect_pools_without_voters(runtime_, endpoint_, directory_, fleet_, statuses);
   co_return statuses.front();
 }
@@ -360,7 +362,7 @@ Task<Result<std::vector<proto::PoolStatus>>> AdminClient::fetch_pools(
 
 template <typename Request>
 Task<Result<typename Request::Response>> AdminClient::call_voter(std::string pool_name, Request request) {
-  const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
+  const Result<proto::PoolStatus> pool = co_await get_pool(pool_name, /*has_volumes=*/false);
   if (!pool.ok()) co_return pool.status();
   std::vector<Address> addresses;
   for (const proto::ServerRef& voter : pool->voters()) {
@@ -514,8 +516,11 @@ Task<Status> AdminClient::restore_volume(std::string pool_name, std::string volu
   co_return (co_await call_manager(pool_name, request, warning)).status();
 }
 
-Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name) {
+Task<Result<std::vector<VolumeInfo>>> AdminClient::list_volumes(std::string pool_name, std::string after_name,
+                                                                uint32_t min_count) {
   proto::LayoutSelection selection;
+  selection.set_after_name(std::move(after_name));
+  selection.set_max_record_count(min_count);
   selection.set_has_all_volumes(true);
   selection.set_omits_shards(true);
   const Result<proto::PoolLayout> layout = co_await fetch_current_layout(pool_name, selection);
@@ -532,7 +537,7 @@ Task<Result<VolumeListing>> AdminClient::list_all_volumes() {
   for (const proto::PoolStatus& pool :
        co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.requests_confirmation = true})) {
     if (pool.is_deleting()) continue;
-    if (pool.is_confirmed() && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
+    if (pool.is_confirmed() && pool.omitted_volumes_revision() == 0 && pool.state() != proto::POOL_STATE_UNAVAILABLE) {
       std::ranges::move(make_volume_infos(pool), std::back_inserter(listing.volumes));
     } else {
       unconfirmed_names.push_back(pool.name());

@@ -250,7 +250,7 @@ class AdminClient {
   Task<Status> delete_pool(std::string pool_name, bool is_forced = false, std::string* warning = nullptr);
   Task<Result<proto::PoolRef>> find_pool(std::string pool_name);
   // These two report the last known values of a pool whose manager is silent.
-  Task<Result<proto::PoolStatus>> get_pool(std::string pool_name);
+  Task<Result<proto::PoolStatus>> get_pool(std::string pool_name, bool has_volumes = true);
   Task<Result<std::vector<proto::PoolStatus>>> list_pools(PoolDetail detail = PoolDetail::kFull);
   // Asks only the directory.
   Task<Result<std::vector<proto::PoolRef>>> list_registered_pools() {
@@ -290,7 +290,9 @@ class AdminClient {
   Task<Status> restore_volume(std::string pool_name, std::string volume_name, std::string* warning = nullptr);
   Task<Result<VolumeDetails>> get_volume_details(std::string pool_name, std::string volume_name);
   Task<Result<VolumeInfo>> get_volume(std::string pool_name, std::string volume_name);
-  Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name);
+  // Sorted by name. Has at least the first `min_count` volumes above `after_name`, or with 0 all of those.
+  Task<Result<std::vector<VolumeInfo>>> list_volumes(std::string pool_name, std::string after_name = "",
+                                                     uint32_t min_count = 0);
   Task<Result<VolumeListing>> list_all_volumes();
   Task<Result<std::vector<VolumeUsage>>> list_volume_usage(std::string pool_name);
 

@@ -120,7 +120,7 @@ Task<Result<PoolCreation>> AdminClient::create_and_assess_pool(std::string pool_
 
 Task<Status> AdminClient::add_pool_labels(std::string pool_name, pool::LabelList labels) {
   if (labels.empty()) co_return absl::OkStatus();
-  const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
+  const Result<proto::PoolStatus> pool = co_await get_pool(pool_name, /*has_volumes=*/false);
   FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
   FEDPOOL_CO_RETURN_IF_ERROR(pool::check_label_conflicts(pool->labels(), labels));
   TargetChange change;
@@ -133,7 +133,7 @@ Task<Status> AdminClient::check_target_change(std::string pool_name, TargetChang
     const Result<std::vector<proto::RackSummary>> racks = co_await list_recent_racks();
     if (!racks.ok()) co_return racks.status();
     if (!shaper::is_overselling(sum_racks(*racks).write_surcharge())) {
-      const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
+      const Result<proto::PoolStatus> pool = co_await get_pool(pool_name, /*has_volumes=*/false);
       if (!pool.ok()) co_return pool.status();
       const proto::PoolTarget target = pool::merge_target(pool->target(), change);
       FEDPOOL_CO_RETURN_IF_ERROR(pool::validate_target(target));
@@ -154,7 +154,7 @@ Task<Result<TargetAssessment>> AdminClient::assess_pool_target(std::string pool_
   change.set_is_dry_run(change.ByteSizeLong() > 0);
   const Result<proto::PoolTarget> target = co_await assess_and_set_pool_target(pool_name, change);
   FEDPOOL_CO_RETURN_IF_ERROR(target.status());
-  const Result<proto::PoolStatus> pool = co_await get_pool(pool_name);
+  const Result<proto::PoolStatus> pool = co_await get_pool(pool_name, /*has_volumes=*/false);
   FEDPOOL_CO_RETURN_IF_ERROR(pool.status());
   const Result<std::vector<proto::RackSummary>> racks = co_await list_recent_racks();
   FEDPOOL_CO_RETURN_IF_ERROR(racks.status());

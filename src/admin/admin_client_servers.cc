@@ -224,9 +224,9 @@ Task<Result<std::vector<std::string>>> AdminClient::list_outage_effects(const Se
     if (membership::is_alive(record)) running_ids.insert(record.server().server_id());
   }
   std::vector<std::string> effects;
-  ClusterStatus remainder{
-      .racks = summarize_other_servers(servers, server_ids),
-      .pools = co_await pool::fetch_pool_statuses(runtime_, endpoint_, *pools, {.planned_outage = outage})};
+  ClusterStatus remainder{.racks = summarize_other_servers(servers, server_ids),
+                          .pools = co_await pool::fetch_pool_statuses(
+                              runtime_, endpoint_, *pools, {.omits_volumes = true, .planned_outage = outage})};
   for (proto::PoolStatus& pool : remainder.pools) {
     // Volumes cannot use the part of a target that has no grants.
     proto::PoolTarget& target = *pool.mutable_target();

@@ -15,6 +15,18 @@ namespace {
 
 constexpr size_t kServerWindowSize = 256;
 constexpr Duration kQueryTimeout = 2s;
+// Bounds one step of a server.
+constexpr size_t kMaxQueriedVolumeCount = 2048;
+
+// Sorted by volume_id, and not empty.
+using VolumeSpan = std::span<const proto::VolumeLayout* const>;
+
+// Returns the identifier if there is only one volume, and otherwise 0.
+uint32_t select_volumes(auto& request, VolumeSpan volumes) {
+  request.set_first_volume_id(volumes.front()->volume_id());
+  request.set_last_volume_id(volumes.back()->volume_id());
+  return volumes.size() == 1 ? volumes.front()->volume_id() : 0;
+}
 
 struct StoredBytes {
   std::map<uint32_t, uint64_t> byte_counts;  // By volume_id.
@@ -23,12 +35,11 @@ struct StoredBytes {
 
 // Asks one replica of each shard, and the next one for the shards that it has not counted.
 Task<StoredBytes> count_stored_bytes(Runtime& runtime, rpc::Endpoint& endpoint, const proto::PoolLayout& layout,
-                                     uint32_t volume_id) {
+                                     VolumeSpan volumes, std::set<Address>& silent_addresses) {
   StoredBytes stored;
-  for (const proto::VolumeLayout& volume : layout.volumes()) {
-    for (const uint32_t index : replication::list_volume_shards(volume)) stored.uncounted_shards.insert(index);
+  for (const proto::VolumeLayout* volume : volumes) {
+    for (const uint32_t index : replication::list_volume_shards(*volume)) stored.uncounted_shards.insert(index);
   }
-  std::set<Address> silent_addresses;
   for (int replica_index = 0;; ++replica_index) {
     std::map<Address, proto::GetStoredBytesRequest> requests;
     std::map<uint64_t, uint32_t> shard_by_grant;
@@ -43,7 +54,7 @@ Task<StoredBytes> count_stored_bytes(Runtime& runtime, rpc::Endpoint& endpoint, 
     co_await run_in_parallel(runtime, calls.size(), kServerWindowSize, [&](size_t index) -> Task<> {
       auto& [address, request] = calls[index];
       if (silent_addresses.contains(address)) co_return;
-      request.set_volume_id(volume_id);
+      request.set_volume_id(select_volumes(request, volumes));
       const auto response = co_await endpoint.call(address, request, kQueryTimeout);
       if (!response.ok()) {
         silent_addresses.insert(address);
@@ -57,29 +68,43 @@ Task<StoredBytes> count_stored_bytes(Runtime& runtime, rpc::Endpoint& endpoint, 
   }
 }
 
-}  // namespace
-
-Task<std::vector<VolumeUsage>> AdminClient::fetch_usage(const proto::PoolLayout& layout) {
+// Returns the counters by volume_id. A volume without requests has no entry.
+Task<Result<std::map<uint32_t, proto::VolumeUsage>>> fetch_request_counts(Runtime& runtime, rpc::Endpoint& endpoint,
+                                                                          const proto::PoolLayout& layout,
+                                                                          VolumeSpan volumes) {
   proto::GetUsageRequest request;
   request.set_pool_id(layout.pool_id());
-  if (layout.volumes_size() == 1) request.set_selected_volume_id(layout.volumes(0).volume_id());
+  request.set_selected_volume_id(select_volumes(request, volumes));
   std::vector<Address> addresses;
   std::ranges::transform(layout.voters(), std::back_inserter(addresses), &proto::ServerRef::address);
   const auto response =
-      co_await rpc::call_any(runtime_, endpoint_, addresses, request, {.delay = 200ms, .timeout = kQueryTimeout});
-  std::map<uint32_t, const proto::VolumeUsage*> requests_by_volume;
-  if (response.ok()) {
-    for (const proto::VolumeUsage& volume : response->volumes()) requests_by_volume[volume.volume_id()] = &volume;
-  }
-  StoredBytes stored = co_await count_stored_bytes(runtime_, endpoint_, layout, request.selected_volume_id());
+      co_await rpc::call_any(runtime, endpoint, addresses, request, {.delay = 200ms, .timeout = kQueryTimeout});
+  FEDPOOL_CO_RETURN_IF_ERROR(response.status());
+  std::map<uint32_t, proto::VolumeUsage> counts;
+  for (const proto::VolumeUsage& volume : response->volumes()) counts[volume.volume_id()] = volume;
+  co_return counts;
+}
+
+}  // namespace
+
+Task<std::vector<VolumeUsage>> AdminClient::fetch_usage(const proto::PoolLayout& layout) {
+  std::vector<const proto::VolumeLayout*> volumes(layout.volumes().pointer_begin(), layout.volumes().pointer_end());
+  std::ranges::sort(volumes, {}, &proto::VolumeLayout::volume_id);
   std::vector<VolumeUsage> usages;
-  for (const proto::VolumeLayout& volume : layout.volumes()) {
-    VolumeUsage& usage = usages.emplace_back(make_volume_info(layout, volume));
+  std::set<Address> silent_addresses;
+  Result<std::map<uint32_t, proto::VolumeUsage>> requests = std::map<uint32_t, proto::VolumeUsage>();
+  for (size_t offset = 0; offset < volumes.size(); offset += kMaxQueriedVolumeCount) {
+    const auto part = VolumeSpan(volumes).subspan(offset, std::min(kMaxQueriedVolumeCount, volumes.size() - offset));
+    if (requests.ok()) requests = co_await fetch_request_counts(runtime_, endpoint_, layout, part);
+    StoredBytes stored = co_await count_stored_bytes(runtime_, endpoint_, layout, part, silent_addresses);
     const auto is_uncounted = [&](uint32_t index) { return stored.uncounted_shards.contains(index); };
-    if (stored.uncounted_shards.empty() || std::ranges::none_of(replication::list_volume_shards(volume), is_uncounted))
-      usage.used_bytes = stored.byte_counts[volume.volume_id()];
-    const proto::VolumeUsage* requests = requests_by_volume[volume.volume_id()];
-    if (response.ok()) usage.requests = requests != nullptr ? *requests : proto::VolumeUsage();
+    for (const proto::VolumeLayout* volume : part) {
+      VolumeUsage& usage = usages.emplace_back(make_volume_info(layout, *volume));
+      if (stored.uncounted_shards.empty() ||
+          std::ranges::none_of(replication::list_volume_shards(*volume), is_uncounted))
+        usage.used_bytes = stored.byte_counts[volume->volume_id()];
+      if (requests.ok()) usage.requests = (*requests)[volume->volume_id()];
+    }
   }
   std::ranges::sort(usages, std::less(), &VolumeUsage::volume);
   co_return usages;

@@ -233,7 +233,10 @@ Reply get_volume(const ApiCall& call) {
 }
 
 Reply list_volumes(const ApiCall& call) {
-  const Result<std::vector<VolumeInfo>> volumes = co_await call.admin.list_volumes(call.names[0]);
+  // One further volume shows whether a page follows.
+  const uint32_t min_count = call.page.limit < UINT32_MAX ? call.page.limit + 1 : 0;
+  const Result<std::vector<VolumeInfo>> volumes =
+      co_await call.admin.list_volumes(call.names[0], call.page.after_name, min_count);
   if (!volumes.ok()) co_return volumes.status();
   co_return make_list_response(*volumes, call, &VolumeInfo::volume_name);
 }

@@ -131,15 +131,18 @@ class ClusterCatalog final : public VolumeCatalog, public pool::TaskRunner {
     proto::LayoutSelection selection;
     selection.set_has_all_volumes(true);
     selection.set_omits_shards(true);
-    const Result<proto::PoolLayout> layout = co_await directory_.fetch_current_layout(std::move(pool_name), selection);
-    if (!layout.ok()) co_return layout.status();
-    if (pool_id && *pool_id != PoolId{layout->pool_id()}) co_return absl::NotFoundError("the pool is deleted");
     std::vector<std::string> names;
-    for (const proto::VolumeLayout& volume : layout->volumes()) {
-      if (volume.has_retention()) continue;
-      const std::string unique_id = make_unique_volume_id(PoolId{layout->pool_id()}, VolumeId{volume.volume_id()});
-      names.push_back(requires_volume_id_ ? volume.name() + "/" + unique_id : volume.name());
-    }
+    PoolId listed_id{};
+    const auto add_names = [&](const proto::PoolLayout& page) {
+      listed_id = PoolId{page.pool_id()};
+      for (const proto::VolumeLayout& volume : page.volumes()) {
+        if (volume.has_retention()) continue;
+        const std::string unique_id = make_unique_volume_id(listed_id, VolumeId{volume.volume_id()});
+        names.push_back(requires_volume_id_ ? volume.name() + "/" + unique_id : volume.name());
+      }
+    };
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await directory_.visit_current_layout(std::move(pool_name), selection, add_names));
+    if (pool_id && *pool_id != listed_id) co_return absl::NotFoundError("the pool is deleted");
     co_return names;
   }
 

@@ -10,6 +10,7 @@
 #include "directory/voter_answers.h"
 #include "membership/membership.h"
 #include "membership/server_record.h"
+#include "pool/catalog_pages.h"
 #include "rpc/gathered_call.h"
 #include "rpc/hedged_call.h"
 #include "rpc/retry_policy.h"
@@ -256,6 +257,7 @@ class DirectoryClient::Implementation {
   }
 
   [[nodiscard]] uint64_t get_cluster_id() const { return cluster_id_; }
+  [[nodiscard]] rpc::Endpoint& get_endpoint() const { return endpoint_; }
 
   Task<Status> wait_for_cluster(Duration timeout) {
     rpc::RetryPolicy retry(runtime_, endpoint_, rpc::Priority::kForeground);
@@ -408,6 +410,13 @@ Task<LayoutResult> DirectoryClient::find_layout(std::string pool_name, LayoutQue
 
 Task<Result<proto::PoolLayout>> DirectoryClient::fetch_layout(std::string pool_name, proto::LayoutSelection selection,
                                                               bool is_repeated) {
+  return pool::merge_catalog_pages(
+      implementation_->get_endpoint(),
+      std::bind_front(&DirectoryClient::fetch_page, this, std::move(pool_name), is_repeated), std::move(selection));
+}
+
+Task<Result<proto::PoolLayout>> DirectoryClient::fetch_page(std::string pool_name, bool is_repeated,
+                                                            proto::LayoutSelection selection) {
   LayoutQuery query;
   query.set_accepts_unverified(is_repeated);
   *query.mutable_selection() = std::move(selection);
@@ -425,6 +434,20 @@ Task<LayoutResult> DirectoryClient::wait_for_current_layout(std::string pool_nam
 
 Task<Result<proto::PoolLayout>> DirectoryClient::fetch_current_layout(std::string pool_name,
                                                                       proto::LayoutSelection selection) {
+  return pool::merge_catalog_pages(implementation_->get_endpoint(),
+                                   std::bind_front(&DirectoryClient::fetch_current_page, this, std::move(pool_name)),
+                                   std::move(selection));
+}
+
+Task<Status> DirectoryClient::visit_current_layout(std::string pool_name, proto::LayoutSelection selection,
+                                                   std::function<void(proto::PoolLayout& page)> visit_page) {
+  return pool::visit_catalog_pages(implementation_->get_endpoint(),
+                                   std::bind_front(&DirectoryClient::fetch_current_page, this, std::move(pool_name)),
+                                   std::move(selection), std::move(visit_page));
+}
+
+Task<Result<proto::PoolLayout>> DirectoryClient::fetch_current_page(std::string pool_name,
+                                                                    proto::LayoutSelection selection) {
   LayoutQuery query;
   query.set_requires_confirmation(true);
   query.set_accepts_unverified(true);

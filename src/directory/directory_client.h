@@ -55,6 +55,9 @@ class DirectoryClient {
                                              std::function<bool()> is_sufficient);
   // As wait_for_current_layout(), with any layout sufficient.
   Task<Result<proto::PoolLayout>> fetch_current_layout(std::string pool_name, proto::LayoutSelection selection = {});
+  // The same without the memory for all records. See pool::visit_catalog_pages().
+  Task<Status> visit_current_layout(std::string pool_name, proto::LayoutSelection selection,
+                                    std::function<void(proto::PoolLayout& page)> visit_page);
 
   // The next three see every committed change while the directory can elect a leader. Otherwise they use the newest
   // answer of a voter that has caught up since its start. Sorted by name. The listings also use that of any other
@@ -87,6 +90,9 @@ class DirectoryClient {
 
  private:
   class Implementation;
+
+  Task<Result<proto::PoolLayout>> fetch_page(std::string pool_name, bool is_repeated, proto::LayoutSelection selection);
+  Task<Result<proto::PoolLayout>> fetch_current_page(std::string pool_name, proto::LayoutSelection selection);
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -47,10 +47,14 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
     FEDPOOL_CO_RETURN_IF_ERROR(collection->status());
     response.set_lacks_majority(!collection->value().has_majority);
     if (response.lacks_majority()) {
-      const auto& configs = collection->value().lists.shards();
+      const auto& configs = collection->value().layout.shards();
       *response.mutable_sample_config() = configs[server_.runtime.get_random().draw_below(configs.size())];
     }
-    *response.mutable_layout() = select_parts(collection->value(), selection);
+    Result<proto::PoolLayout> layout = co_await fetch_catalog(collection->value(), selection);
+    FEDPOOL_CO_RETURN_IF_ERROR(layout.status());
+    *layout->mutable_voters() = collection->value().layout.voters();
+    add_selected_shards(*layout, collection->value().layout.shards(), selection);
+    *response.mutable_layout() = *std::move(layout);
   }
   if (response.layout().revision() > request.known_revision()) {
     for (proto::ShardConfig& config : *response.mutable_layout()->mutable_shards()) {
@@ -61,23 +65,18 @@ ResponseTask<proto::GetPoolLayoutRequest> LayoutService::find_layout(PoolId pool
 }
 
 proto::PoolLayout LayoutService::load_stored_layout(PoolId pool_id, const proto::LayoutSelection& selection) const {
-  proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX, /*has_roster_members=*/false);
-  *part.mutable_catalog() = agent_.load_catalog(pool_id, selection);
-  *part.mutable_catalog()->mutable_voters() = part.roster().voters();
-  part.mutable_catalog()->mutable_shards()->Swap(part.mutable_configs());
-  return select_parts(Collection(std::move(*part.mutable_catalog())), selection);
-}
-
-LayoutService::Collection::Collection(proto::PoolLayout layout) : header(std::move(layout)) {
-  lists.mutable_volumes()->Swap(header.mutable_volumes());
-  lists.mutable_credentials()->Swap(header.mutable_credentials());
-  lists.mutable_shards()->Swap(header.mutable_shards());
+  const proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX, /*has_roster_members=*/false);
+  proto::PoolLayout layout = agent_.load_catalog(pool_id, selection);
+  *layout.mutable_voters() = part.roster().voters();
+  add_selected_shards(layout, part.configs(), selection);
+  return layout;
 }
 
 Task<Result<LayoutService::Collection>> LayoutService::collect_parts(PoolId pool_id) {
   const PoolVoter* voter = find_voter_(pool_id);
-  proto::PoolLayout layout = voter != nullptr && !voter->needs_recovery() ? voter->make_layout() : proto::PoolLayout();
-  proto::LayoutPart part = agent_.load_part(pool_id, layout.revision());
+  proto::PoolLayout layout =
+      voter != nullptr && !voter->needs_recovery() ? voter->make_layout({}) : proto::PoolLayout();
+  proto::LayoutPart part = agent_.load_part(pool_id, UINT64_MAX);
   if (layout.revision() == 0) layout = std::move(*part.mutable_catalog());
   if (layout.revision() == 0) co_return make_unknown_pool_error();
   if (part.roster().voters().empty()) *part.mutable_roster()->mutable_voters() = layout.voters();
@@ -87,24 +86,44 @@ Task<Result<LayoutService::Collection>> LayoutService::collect_parts(PoolId pool
       server_.endpoint.get_round_trip().extend_delay(kCollectionTimeout, rpc::kTimeoutRoundTripCount);
   CollectedLayout collected = co_await collect_layout(server_, std::move(layout), part.roster(), timeout);
   const bool has_majority = collected.has_majority();
-  Collection collection(std::move(collected.layout));
-  collection.has_majority = has_majority;
-  co_return collection;
+  erase_unselected_records(collected.layout, {});
+  co_return Collection{std::move(collected.layout), std::move(collected.catalog_source), has_majority};
 }
 
-proto::PoolLayout LayoutService::select_parts(const Collection& collection,
-                                              const proto::LayoutSelection& selection) const {
-  proto::PoolLayout layout = collection.header;
-  add_selected_volumes(layout, collection.lists.volumes(), selection);
-  add_selected_credentials(layout, collection.lists.credentials(), selection);
-  if (selection.omits_shards()) return layout;
+Task<Result<proto::PoolLayout>> LayoutService::fetch_catalog(const Collection& collection,
+                                                             proto::LayoutSelection selection) {
+  const PoolId pool_id{collection.layout.pool_id()};
+  const uint64_t revision = collection.layout.revision();
+  selection.set_omits_shards(true);
+  proto::PoolLayout catalog;
+  if (const PoolVoter* voter = find_voter_(pool_id); voter != nullptr && !voter->needs_recovery())
+    catalog = voter->make_layout(selection);
+  if (catalog.revision() < revision) catalog = agent_.load_catalog(pool_id, selection);
+  if (catalog.revision() < revision && collection.catalog_source) {
+    proto::GetLayoutPartRequest request;
+    request.set_pool_id(to_number(pool_id));
+    request.set_server_id(collection.catalog_source->server_id());
+    *request.mutable_selection() = selection;
+    auto response = co_await server_.endpoint.call(collection.catalog_source->address(), request);
+    if (response.ok()) catalog = std::move(*response->mutable_part()->mutable_catalog());
+    erase_unselected_records(catalog, selection);
+  }
+  if (catalog.revision() < revision) co_return absl::UnavailableError("the server with the newest catalog is silent");
+  // The configs are only as recent as the collection.
+  catalog.set_shard_revision(collection.layout.shard_revision());
+  co_return catalog;
+}
+
+void LayoutService::add_selected_shards(proto::PoolLayout& layout,
+                                        const google::protobuf::RepeatedPtrField<proto::ShardConfig>& configs,
+                                        const proto::LayoutSelection& selection) const {
+  if (selection.omits_shards()) return;
   const PoolVoter* voter = find_voter_(PoolId{layout.pool_id()});
-  for (const proto::ShardConfig& config : collection.lists.shards()) {
+  for (const proto::ShardConfig& config : configs) {
     if (voter == nullptr || !is_config_known(config, voter->get_state().get_snapshot(), selection)) {
       *layout.add_shards() = config;
     }
   }
-  return layout;
 }
 
 }  // namespace fedpool::pool

@@ -20,18 +20,19 @@ class LayoutService {
 
  private:
   struct Collection {
-    explicit Collection(proto::PoolLayout layout);
-
-    proto::PoolLayout header;
-    proto::PoolLayout lists;  // Has only the volumes, the credentials and the shards.
+    proto::PoolLayout layout;  // Without volumes and credentials.
+    std::optional<proto::ServerRef> catalog_source;
     bool has_majority = false;
   };
 
   // Has only the shards in which this server has a grant.
   [[nodiscard]] proto::PoolLayout load_stored_layout(PoolId pool_id, const proto::LayoutSelection& selection) const;
   Task<Result<Collection>> collect_parts(PoolId pool_id);
-  [[nodiscard]] proto::PoolLayout select_parts(const Collection& collection,
-                                               const proto::LayoutSelection& selection) const;
+  // Returns the selected records, of at least the revision of `collection`, with their header.
+  Task<Result<proto::PoolLayout>> fetch_catalog(const Collection& collection, proto::LayoutSelection selection);
+  void add_selected_shards(proto::PoolLayout& layout,
+                           const google::protobuf::RepeatedPtrField<proto::ShardConfig>& configs,
+                           const proto::LayoutSelection& selection) const;
 
   const ServerContext& server_;
   const MemberAgent& agent_;

@@ -22,6 +22,7 @@ class StatusQuery {
       : runtime_(runtime), endpoint_(endpoint), pool_(std::move(pool)) {
     request_.set_pool_id(pool_.pool_id());
     request_.set_requests_confirmation(options.requests_confirmation);
+    if (options.max_catalog_bytes) request_.set_max_catalog_bytes(*options.max_catalog_bytes);
     if (options.planned_outage) *request_.mutable_planned_outage() = *options.planned_outage;
   }
 

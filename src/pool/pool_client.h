@@ -12,9 +12,12 @@ struct StatusOptions {
   bool requests_confirmation = false;
   // Permits statuses without members, standbys, voters and volumes, which are most of their bytes.
   bool omits_lists = false;
+  bool omits_volumes = false;  // The same for the volumes alone.
   // Waits up to 8 s for the manager, for as long as another voter finds it responsive. Not sent to relays.
   bool waits_for_late_manager = false;
   std::optional<proto::PlannedOutage> planned_outage;
+  // See proto::GetPoolStatusRequest. fetch_pool_statuses() sets it.
+  std::optional<uint64_t> max_catalog_bytes;
 };
 
 // Returns the manager's status of the pool. If the manager does not answer, returns that of another voter, which asks

@@ -2,6 +2,7 @@
 
 #include "consensus/leader_client.h"
 #include "pool/manager/shard_inspection.h"
+#include "pool/manager/volume_scan.h"
 #include "pool/pool_creation.h"
 #include "pool/recovery/tombstone_review.h"
 #include "rpc/hedged_call.h"
@@ -13,6 +14,7 @@ namespace {
 
 // About half a millisecond.
 constexpr size_t kShardsPerScanStep = 48;
+constexpr size_t kRecordsPerScanStep = 4096;
 constexpr Duration kScanStepDelay = 200us;
 // Lets a manager without a majority answer within the timeout of fetch_pool_status().
 constexpr Duration kConfirmationTimeout = 400ms;
@@ -161,7 +163,7 @@ ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::Get
     *response.mutable_status() = *std::move(status);
     co_return response;
   }
-  *response.mutable_status() = voter->make_status(std::move(scan));
+  *response.mutable_status() = voter->make_shard_status(std::move(scan));
   response.mutable_status()->set_is_confirmed(is_confirmed);
   response.set_is_from_manager(voter->get_manager() != nullptr);
   response.set_has_responsive_manager(voter->find_responsive_manager().has_value());
@@ -170,9 +172,28 @@ ResponseTask<proto::GetPoolStatusRequest> PoolService::handle_request(proto::Get
     if (request.has_planned_outage())
       response.mutable_status()->set_outage_effect(manager->describe_outage(request.planned_outage()));
   } else if (manager != nullptr || request.requests_inspection()) {
-    co_await inspect_shards(server_, voter->make_layout(), *response.mutable_status());
+    const auto find_volume = [&](VolumeId volume_id) {
+      return find_voter(pool_id) != nullptr ? find_voter(pool_id)->get_state().find_volume(volume_id) : nullptr;
+    };
+    co_await inspect_shards(server_, voter->make_layout({}), find_volume, *response.mutable_status());
   }
+  const uint64_t max_catalog_bytes = request.has_max_catalog_bytes() ? request.max_catalog_bytes() : UINT64_MAX;
+  FEDPOOL_CO_RETURN_IF_ERROR(co_await scan_volumes(*response.mutable_status(), max_catalog_bytes));
   co_return response;
+}
+
+Task<Status> PoolService::scan_volumes(proto::PoolStatus& status, uint64_t max_catalog_bytes) const {
+  for (std::optional<VolumeScan> scan;; co_await sleep_for(server_.runtime, kScanStepDelay)) {
+    const PoolVoter* voter = find_voter(PoolId{status.pool_id()});
+    if (voter == nullptr) co_return make_no_voter_error();
+    const ReplicatedState& state = voter->get_state();
+    if (!scan) {
+      const bool lists_volumes = state.get_catalog_bytes() <= max_catalog_bytes;
+      if (!lists_volumes) status.set_omitted_volumes_revision(state.get_snapshot().layout_revision());
+      scan.emplace(status, lists_volumes);
+    }
+    if (!scan->add_volumes(state, kRecordsPerScanStep)) co_return absl::OkStatus();
+  }
 }
 
 ResponseTask<proto::GetPoolSloRequest> PoolService::handle_request(proto::GetPoolSloRequest request) {

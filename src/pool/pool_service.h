@@ -25,6 +25,7 @@ class PoolService {
   [[nodiscard]] Manager* find_manager(PoolId pool_id) const;
   // Returns whether a majority of the voters confirms promptly that this server is the manager.
   Task<bool> confirm_manager(PoolId pool_id);
+  Task<Status> scan_volumes(proto::PoolStatus& status, uint64_t max_catalog_bytes) const;
   [[nodiscard]] PoolId find_pool_id(const proto::GetPoolLayoutRequest& request) const;
   ResponseTask<proto::ReportTrafficRequest> relay_report(proto::ReportTrafficRequest report,
                                                          proto::GatewaySession session);

@@ -4,7 +4,10 @@
 
 #include "base/test_hooks.h"
 #include "membership/server_record.h"
+#include "pool/catalog_pages.h"
 #include "pool/pool_client.h"
+#include "pool/state/layout_selection.h"
+#include "pool/state/volume_status.h"
 #include "rpc/hedged_call.h"
 #include "rpc/method_set.h"
 #include "runtime/paced_queries.h"
@@ -89,6 +92,7 @@ Task<Statuses> fetch_through_relay(Runtime& runtime, rpc::Endpoint& endpoint, st
   RelayPoolStatusRequest request;
   request.set_requests_confirmation(options.requests_confirmation);
   request.set_omits_lists(options.omits_lists);
+  if (options.max_catalog_bytes) request.set_max_catalog_bytes(*options.max_catalog_bytes);
   if (options.planned_outage) *request.mutable_planned_outage() = *options.planned_outage;
   request.mutable_pools()->Add(pools.begin(), pools.end());
   std::vector<Address> relays = co_await find_relays(runtime, endpoint, list_relay_candidates(pools));
@@ -152,6 +156,50 @@ Task<> fetch_from_members(Runtime& runtime, rpc::Endpoint& endpoint, std::set<Ad
   status.MergeFrom(response->status());
 }
 
+Task<Statuses> fetch_in_batches(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
+                                StatusOptions options) {
+  if (pools.size() <= 2 * kClientWindowSize) {
+    co_return co_await fetch_from_voters(runtime, endpoint, std::move(pools), options, kClientWindowSize);
+  }
+  Statuses statuses(pools.size());
+  co_await run_paced_queries(
+      runtime, divide_rounding_up(pools.size(), kBatchSize), kBatchWindowSize, [&](size_t batch_index) -> Task<> {
+        const size_t first_index = batch_index * kBatchSize;
+        const auto batch = std::span(pools).subspan(first_index, std::min(kBatchSize, pools.size() - first_index));
+        std::ranges::move(co_await fetch_through_relay(runtime, endpoint, batch, options),
+                          statuses.begin() + first_index);
+      });
+  co_return statuses;
+}
+
+Task<> fetch_omitted_volumes(rpc::Endpoint& endpoint, proto::PoolStatus& status) {
+  if (status.omitted_volumes_revision() == 0) co_return;
+  std::vector<proto::ServerRef> voters(status.voters().begin(), status.voters().end());
+  proto::LayoutSelection selection;
+  selection.set_has_all_volumes(true);
+  selection.set_omits_shards(true);
+  const ShardMask unwritable_shards(status.unwritable_shard_indices());
+  const auto add_volumes = [&](const proto::PoolLayout& page) {
+    for (const proto::VolumeLayout& volume : page.volumes())
+      *status.add_volumes() = make_volume_status(volume, unwritable_shards.has_blocks_of(volume));
+  };
+  const Status result = co_await visit_catalog_pages(
+      endpoint,
+      [&](proto::LayoutSelection page) {
+        return fetch_catalog_page(endpoint, voters, status.pool_id(), status.omitted_volumes_revision(),
+                                  std::move(page));
+      },
+      std::move(selection), add_volumes);
+  auto& volumes = *status.mutable_volumes();
+  std::sort(volumes.pointer_begin(), volumes.pointer_end(),
+            [](const auto* first, const auto* second) { return first->volume_id() < second->volume_id(); });
+  if (result.ok()) {
+    status.clear_omitted_volumes_revision();
+  } else {
+    status.add_warnings("the list of volumes is incomplete: " + get_message(result));
+  }
+}
+
 }  // namespace
 
 bool has_only_silent_voters(const proto::PoolStatus& status) {
@@ -177,17 +225,12 @@ Task<> inspect_pools_without_voters(Runtime& runtime, rpc::Endpoint& endpoint, d
 
 Task<Statuses> fetch_pool_statuses(Runtime& runtime, rpc::Endpoint& endpoint, std::vector<proto::PoolRef> pools,
                                    StatusOptions options) {
-  if (pools.size() <= 2 * kClientWindowSize) {
-    co_return co_await fetch_from_voters(runtime, endpoint, std::move(pools), options, kClientWindowSize);
-  }
-  Statuses statuses(pools.size());
-  co_await run_paced_queries(
-      runtime, divide_rounding_up(pools.size(), kBatchSize), kBatchWindowSize, [&](size_t batch_index) -> Task<> {
-        const size_t first_index = batch_index * kBatchSize;
-        const auto batch = std::span(pools).subspan(first_index, std::min(kBatchSize, pools.size() - first_index));
-        std::ranges::move(co_await fetch_through_relay(runtime, endpoint, batch, options),
-                          statuses.begin() + first_index);
-      });
+  const bool omits_volumes = options.omits_lists || options.omits_volumes;
+  options.max_catalog_bytes = omits_volumes ? 0 : kCatalogPageBytes;
+  Statuses statuses = co_await fetch_in_batches(runtime, endpoint, std::move(pools), options);
+  if (omits_volumes) co_return statuses;
+  co_await run_in_parallel(runtime, statuses.size(), kClientWindowSize,
+                           [&](size_t index) { return fetch_omitted_volumes(endpoint, statuses[index]); });
   co_return statuses;
 }
 
@@ -200,6 +243,8 @@ rpc::Registration serve_status_relay(Runtime& runtime, rpc::Endpoint& endpoint) 
         }
         FEDPOOL_COVER("pool.status_batch_relayed");
         StatusOptions options{.requests_confirmation = request.requests_confirmation()};
+        if (request.has_max_catalog_bytes()) options.max_catalog_bytes = request.max_catalog_bytes();
+        if (request.omits_lists()) options.max_catalog_bytes = 0;
         if (request.has_planned_outage()) options.planned_outage = request.planned_outage();
         const Statuses statuses = co_await fetch_from_voters(
             runtime, endpoint, {request.pools().begin(), request.pools().end()}, options, kRelayWindowSize);

@@ -34,6 +34,11 @@ if(cluster_test_sources)
   endforeach()
 endif()
 
+# A program of its own, because it replaces operator new.
+add_executable(step_cost_test step_cost/allocation_counter.cc step_cost/step_cost_test.cc)
+target_link_libraries(step_cost_test PRIVATE fedpool_simulated_cluster fedpool_history fedpool_test_support)
+add_test(NAME step_cost_test COMMAND step_cost_test)
+
 file(GLOB seeded_sources CONFIGURE_DEPENDS seeded/*.cc)
 add_executable(fedpool_simulate ${seeded_sources})
 target_link_libraries(fedpool_simulate PRIVATE fedpool_simulated_cluster fedpool_history)

@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "base/test_hooks.h"
 #include "pool/roster.h"
@@ -21,6 +22,8 @@ constexpr size_t kPoolIdDigitCount = 16;
 constexpr Duration kFlushDelay = 500ms;
 constexpr Duration kFlushRetryDelay = 30s;
 constexpr size_t kMaxCommitBytes = 32 * kKiB;
+constexpr size_t kMaxCopiedChangeCount = 512;
+constexpr int kLastCommitRank = 3;
 
 std::string make_key(PoolId pool_id, std::string_view suffix) {
   return fmt::format("{}{:016x}/{}", kKeyPrefix, to_number(pool_id), suffix);
@@ -43,10 +46,10 @@ std::string make_header_key(PoolId pool_id) { return make_key(pool_id, kHeaderSu
 
 // A header declares the volumes deleted that are not stored, so it is written after them, and erased before them.
 // Deletions precede the header too, which would otherwise revive their volumes. Within a rank, the keys decide.
-int get_commit_rank(const store::MetadataChange& change) {
-  if (change.value) return 2;
-  if (change.key.ends_with(kHeaderSuffix)) return 0;
-  return change.key.ends_with(kLegacyCatalogSuffix) ? 3 : 1;
+int get_commit_rank(std::string_view key, bool has_value) {
+  if (has_value) return 2;
+  if (key.ends_with(kHeaderSuffix)) return 0;
+  return key.ends_with(kLegacyCatalogSuffix) ? kLastCommitRank : 1;
 }
 
 PoolId parse_pool_id(const std::string& key) {
@@ -63,6 +66,28 @@ store::MetadataUse get_metadata_use(const std::vector<store::MetadataChange>& ch
 }
 
 }  // namespace
+
+void CatalogRecords::take_records(proto::PoolLayout& catalog) {
+  for (proto::VolumeLayout& volume : *catalog.mutable_volumes()) {
+    replication::compact_volume(volume);
+    values_[make_volume_key(pool_id_, volume.volume_id())] = volume.SerializeAsString();
+  }
+  for (const proto::PoolCredential& credential : catalog.credentials())
+    values_[make_credential_key(pool_id_, credential.identity())] = credential.SerializeAsString();
+  catalog.clear_volumes();
+  catalog.clear_credentials();
+}
+
+proto::VolumeLayout CatalogRecords::extract_volume(VolumeId volume_id) {
+  const auto record = values_.extract(make_volume_key(pool_id_, to_number(volume_id)));
+  proto::VolumeLayout volume;
+  FEDPOOL_CHECK(record && volume.ParseFromString(*record.mapped()), "volume_id={} has no record", to_number(volume_id));
+  return volume;
+}
+
+void CatalogRecords::erase_credential(std::string_view identity) {
+  values_.erase(make_credential_key(pool_id_, identity));
+}
 
 std::optional<std::string> LayoutStore::load_value(const std::string& key) const {
   const auto pending = pending_changes_.find(key);
@@ -92,18 +117,28 @@ void LayoutStore::convert_legacy_catalog(PoolId pool_id) {
 }
 
 void LayoutStore::save_catalog(proto::PoolLayout catalog) {
-  const PoolId pool_id{catalog.pool_id()};
-  if (catalog.revision() < load_catalog_header(pool_id).revision()) return;
+  CatalogRecords records(PoolId{catalog.pool_id()});
+  records.take_records(catalog);
+  save_catalog(catalog, std::move(records));
+}
+
+void LayoutStore::save_catalog(const proto::PoolLayout& header, CatalogRecords records) {
+  const PoolId pool_id{header.pool_id()};
+  if (header.revision() < load_catalog_header(pool_id).revision()) return;
   reserve_catalog(pool_id, 0);
   name_indexes_.erase(pool_id);
-  std::set<std::string> deleted_keys = list_keys(make_key(pool_id, "volume/"));
-  for (const proto::VolumeLayout& volume : catalog.volumes())
-    deleted_keys.erase(make_volume_key(pool_id, volume.volume_id()));
-  deleted_keys.merge(list_keys(make_credential_key(pool_id, "")));
-  for (const proto::PoolCredential& credential : catalog.credentials())
-    deleted_keys.erase(make_credential_key(pool_id, credential.identity()));
-  for (const std::string& key : deleted_keys) set_value(key, std::nullopt);
-  save_catalog_changes(std::move(catalog), {});
+  for (const std::string& prefix : {make_key(pool_id, "volume/"), make_credential_key(pool_id, "")}) {
+    for (const std::string& key : list_keys(prefix)) {
+      auto record = records.values_.extract(key);
+      set_value(key, record ? std::move(record.mapped()) : std::nullopt);
+    }
+  }
+  // The remaining records are new. The merge copies none of them, and leaves those with a pending deletion.
+  pending_changes_.merge(records.values_);
+  for (auto& [key, value] : records.values_) set_value(key, std::move(value));
+  set_value(make_header_key(pool_id), header.SerializeAsString());
+  start_flushes();
+  request_flush();
 }
 
 void LayoutStore::save_catalog_changes(proto::PoolLayout changes, std::span<const uint32_t> deleted_ids) {
@@ -113,15 +148,12 @@ void LayoutStore::save_catalog_changes(proto::PoolLayout changes, std::span<cons
     if (name_index != name_indexes_.end()) name_index->second.erase(load_volume(pool_id, VolumeId{volume_id}).name());
     set_value(make_volume_key(pool_id, volume_id), std::nullopt);
   }
-  for (proto::VolumeLayout& volume : *changes.mutable_volumes()) {
+  for (const proto::VolumeLayout& volume : changes.volumes()) {
     if (name_index != name_indexes_.end()) name_index->second[volume.name()] = VolumeId{volume.volume_id()};
-    replication::compact_volume(volume);
-    set_value(make_volume_key(pool_id, volume.volume_id()), volume.SerializeAsString());
   }
-  for (const proto::PoolCredential& credential : changes.credentials())
-    set_value(make_credential_key(pool_id, credential.identity()), credential.SerializeAsString());
-  changes.clear_volumes();
-  changes.clear_credentials();
+  CatalogRecords records(pool_id);
+  records.take_records(changes);
+  for (auto& [key, value] : records.values_) set_value(key, std::move(value));
   set_value(make_header_key(pool_id), changes.SerializeAsString());
   request_flush();
 }
@@ -174,7 +206,7 @@ proto::PoolLayout LayoutStore::load_catalog_header(PoolId pool_id) const {
 proto::PoolLayout LayoutStore::load_catalog(PoolId pool_id, const proto::LayoutSelection& selection) const {
   proto::PoolLayout catalog = load_catalog_header(pool_id);
   auto& volumes = *catalog.mutable_volumes();
-  if (selection.has_all_volumes()) {
+  if (selection.has_all_volumes() && !is_paged(selection)) {
     for (const std::string& key : list_keys(make_key(pool_id, "volume/"))) {
       auto volume = load_message<proto::VolumeLayout>(key);
       if (volume.segments().empty()) return {};
@@ -182,28 +214,35 @@ proto::PoolLayout LayoutStore::load_catalog(PoolId pool_id, const proto::LayoutS
     }
     std::sort(volumes.pointer_begin(), volumes.pointer_end(),
               [](const auto* first, const auto* second) { return first->volume_id() < second->volume_id(); });
-  } else if (catalog.revision() > 0 && !selection.volume_names().empty()) {
-    for (const VolumeId volume_id : select_volume_ids(get_name_index(pool_id), selection))
-      volumes.Add(load_volume(pool_id, volume_id));
+  } else if (catalog.revision() > 0 && (selection.has_all_volumes() || !selection.volume_names().empty())) {
+    const VolumeNameIndex* name_index = find_name_index(pool_id);
+    if (name_index == nullptr) return {};
+    add_indexed_volumes(catalog, *name_index, selection,
+                        [&](VolumeId volume_id) { return load_volume(pool_id, volume_id); });
   }
   std::set<std::string> keys;
   if (selection.has_all_credentials()) keys = list_keys(make_credential_key(pool_id, ""));
   for (const std::string_view identity : select_identities(selection))
     keys.insert(make_credential_key(pool_id, identity));
-  for (const std::string& key : keys) {
-    auto credential = load_message<proto::PoolCredential>(key);
-    if (!credential.key().empty()) *catalog.add_credentials() = std::move(credential);
+  PageBudget budget(selection);
+  for (auto key = keys.upper_bound(make_credential_key(pool_id, selection.after_name()));
+       key != keys.end() && !budget.is_spent(); ++key) {
+    auto credential = load_message<proto::PoolCredential>(*key);
+    if (!credential.key().empty()) budget.add_record(*catalog.add_credentials() = std::move(credential));
   }
   return catalog;
 }
 
-const VolumeNameIndex& LayoutStore::get_name_index(PoolId pool_id) const {
-  const auto [name_index, is_new] = name_indexes_.try_emplace(pool_id);
-  if (!is_new) return name_index->second;
-  const proto::PoolLayout catalog = load_catalog(pool_id);
-  for (const proto::VolumeLayout& volume : catalog.volumes())
-    name_index->second[volume.name()] = VolumeId{volume.volume_id()};
-  return name_index->second;
+const VolumeNameIndex* LayoutStore::find_name_index(PoolId pool_id) const {
+  if (const auto cached = name_indexes_.find(pool_id); cached != name_indexes_.end()) return &cached->second;
+  const uint32_t next_volume_id = load_catalog_header(pool_id).next_volume_id();
+  VolumeNameIndex name_index;
+  for (const std::string& key : list_keys(make_key(pool_id, "volume/"))) {
+    const auto volume = load_message<proto::VolumeName>(key);
+    if (volume.volume_id() == 0) return nullptr;
+    if (volume.volume_id() < next_volume_id) name_index[volume.name()] = VolumeId{volume.volume_id()};
+  }
+  return &(name_indexes_[pool_id] = std::move(name_index));
 }
 
 proto::VolumeLayout LayoutStore::load_volume(PoolId pool_id, VolumeId volume_id) const {
@@ -228,10 +267,11 @@ proto::ShardConfig LayoutStore::load_config(PoolId pool_id, uint32_t shard_index
   return load_message<proto::ShardConfig>(make_config_key(pool_id, shard_index));
 }
 
-proto::LayoutPart LayoutStore::load_part(PoolId pool_id, uint64_t known_revision, bool has_roster_members) const {
+proto::LayoutPart LayoutStore::load_part(PoolId pool_id, uint64_t known_revision, bool has_roster_members,
+                                         const proto::LayoutSelection& selection) const {
   proto::LayoutPart part;
   proto::PoolLayout catalog = load_catalog_header(pool_id);
-  if (catalog.revision() > known_revision) catalog = load_catalog(pool_id);
+  if (catalog.revision() > known_revision) catalog = load_catalog(pool_id, selection);
   if (catalog.revision() > 0) *part.mutable_catalog() = std::move(catalog);
   *part.mutable_roster() = has_roster_members ? load_whole_roster(pool_id) : load_roster(pool_id);
   for (const std::string& key : list_keys(make_key(pool_id, "config/"))) {
@@ -263,7 +303,11 @@ std::set<std::string> LayoutStore::list_keys(const std::string& prefix) const {
 void LayoutStore::set_value(std::string key, std::optional<std::string> value) {
   if (!pending_changes_.contains(key) && metadata_.get_metadata(key) == value) return;
   pending_changes_[std::move(key)] = std::move(value);
-  if (flush_.is_empty()) flush_.spawn(run_flushes());
+  start_flushes();
+}
+
+void LayoutStore::start_flushes() {
+  if (!pending_changes_.empty() && flush_.is_empty()) flush_.spawn(run_flushes());
 }
 
 void LayoutStore::request_flush() {
@@ -308,14 +352,20 @@ Task<std::map<PoolId, Status>> LayoutStore::commit_each_pool() {
 }
 
 Task<Status> LayoutStore::commit_pending_changes(std::string prefix) {
+  // No step copies a whole catalog. The last one takes all that remains, so later changes cannot starve a header.
+  for (size_t count = pending_changes_.size(); count > kMaxCopiedChangeCount; count -= kMaxCopiedChangeCount)
+    FEDPOOL_CO_RETURN_IF_ERROR(co_await commit_first_changes(prefix, kMaxCopiedChangeCount));
+  co_return co_await commit_first_changes(std::move(prefix), SIZE_MAX);
+}
+
+Task<Status> LayoutStore::commit_first_changes(std::string prefix, size_t max_count) {
   std::vector<store::MetadataChange> changes;
-  changes.reserve(pending_changes_.size());
-  for (const auto& [key, value] : pending_changes_) {
-    if (key.starts_with(prefix)) changes.push_back({key, value});
+  for (int rank = 0; rank <= kLastCommitRank; ++rank) {
+    for (const auto& [key, value] : pending_changes_) {
+      if (changes.size() == max_count) break;
+      if (get_commit_rank(key, value.has_value()) == rank && key.starts_with(prefix)) changes.push_back({key, value});
+    }
   }
-  std::ranges::sort(changes, {}, [](const auto& change) {
-    return std::pair<int, std::string_view>(get_commit_rank(change), change.key);
-  });
   for (auto next = changes.begin(); next != changes.end();) {
     std::vector<store::MetadataChange> batch;
     for (size_t byte_count = 0; next != changes.end() && byte_count < kMaxCommitBytes; ++next) {

@@ -395,9 +395,10 @@ ResponseTask<proto::UpdateMemberRequest> MemberAgent::handle_request(proto::Upda
   if (!has_missed_recovery()) resume_replicas();  // No manager calls a fenced server.
   if (request.is_abandoned()) rebalancer_.handle_abandonment();
   const auto pool = pools_.find(PoolId{request.pool_id()});
-  if (pool != pools_.end()) pool->second.apply_update(std::move(request));
-  if (context_.ledger.is_draining()) publish_drain();
   proto::UpdateMemberRequest::Response response;
+  response.set_is_page_refused(pool != pools_.end() ? !pool->second.apply_update(std::move(request))
+                                                    : request.has_catalog_page());
+  if (context_.ledger.is_draining()) publish_drain();
   *response.mutable_report() =
       pool != pools_.end() ? pool->second.make_report(base_sequence) : context_.make_empty_report();
   co_return response;
@@ -427,7 +428,9 @@ ResponseTask<proto::GetLayoutPartRequest> MemberAgent::handle_request(proto::Get
     *response.mutable_report() =
         pools_.contains(pool_id) ? pools_.at(pool_id).make_report() : context_.make_empty_report();
   }
-  if (proto::LayoutPart part = load_part(pool_id, request.known_revision(), request.requests_roster_members());
+  if (proto::LayoutPart part =
+          layout_store_.load_part(pool_id, request.known_revision(), request.requests_roster_members(),
+                                  request.has_selection() ? request.selection() : get_full_selection());
       part.has_catalog()) {
     if (part.catalog().revision() <= request.known_revision()) part.clear_catalog();
     *response.mutable_part() = std::move(part);

@@ -1,13 +1,15 @@
 #include "pool/agent/pool_member.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/backoff.h"
 #include "base/test_hooks.h"
 #include "consensus/rebuild_term.h"
+#include "pool/catalog_pages.h"
 #include "pool/recovery/pool_rebuild.h"
 #include "pool/state/volume_allocation.h"
-#include "replication/volume_layout.h"
 #include "rpc/hedged_call.h"
 #include "runtime/parallel.h"
 
@@ -28,23 +30,6 @@ constexpr uint32_t kMaxLateReportCount = 3;
 void add_addresses(std::vector<Address>& addresses,
                    const google::protobuf::RepeatedPtrField<proto::ServerRef>& servers) {
   for (const proto::ServerRef& server : servers) addresses.push_back(server.address());
-}
-
-void add_volume(replication::VolumeSet& volumes, const proto::VolumeLayout& volume) {
-  volumes.live_ids.insert(VolumeId{volume.volume_id()});
-  if (volume.slot_blocks() != 0) volumes.slot_blocks[VolumeId{volume.volume_id()}] = volume.slot_blocks();
-  volumes.cleaned_ids.erase(VolumeId{volume.volume_id()});
-  if (volume.slot_blocks() != 0 && volume.snapshots().empty() && volume.cleaned_revision() >= volume.removal_revision())
-    volumes.cleaned_ids.insert(VolumeId{volume.volume_id()});
-  volumes.holders.erase(VolumeId{volume.volume_id()});
-  if (volume.has_exclusive()) volumes.holders[VolumeId{volume.volume_id()}] = volume.exclusive().holder();
-  volumes.holder_identities.erase(VolumeId{volume.volume_id()});
-  if (volume.exclusive().has_identity())
-    volumes.holder_identities[VolumeId{volume.volume_id()}] = volume.exclusive().identity();
-  volumes.rollbacks.erase(VolumeId{volume.volume_id()});
-  if (volume.has_rollback()) volumes.rollbacks[VolumeId{volume.volume_id()}] = volume.rollback();
-  volumes.retained_ids.erase(VolumeId{volume.volume_id()});
-  if (volume.has_retention()) volumes.retained_ids.insert(VolumeId{volume.volume_id()});
 }
 
 proto::CorruptRange to_message(const replication::CorruptRange& range) {
@@ -119,7 +104,14 @@ bool AgentContext::try_acquire_directory_call() {
 PoolMember::PoolMember(AgentContext& context, PoolId pool_id)
     : context_(context), pool_id_(pool_id), report_scheduled_(context.server.runtime) {
   context.layout_store.convert_legacy_catalog(pool_id);
-  apply_catalog(context.layout_store.load_catalog(pool_id));
+  if (const proto::PoolLayout catalog = context.layout_store.load_catalog(pool_id); catalog.revision() > 0) {
+    VolumeIndex index;
+    for (const proto::VolumeLayout& volume : catalog.volumes()) {
+      index.count_objects(volume, 1);
+      index.add_volume(volume);
+    }
+    replace_index(std::move(index), catalog);
+  }
   tasks_.spawn(run_reports());
 }
 
@@ -131,13 +123,9 @@ void PoolMember::add_grant(const proto::Grant& grant) {
   reserve_seals(grant);
 }
 
-void PoolMember::count_objects(const proto::VolumeLayout& volume, int sign) {
-  for (const uint32_t shard_index : replication::list_volume_shards(volume)) object_counts_[shard_index] += sign;
-}
-
 void PoolMember::reserve_seals(const proto::Grant& grant) const {
-  const auto counted = object_counts_.find(grant.shard_index());
-  const uint32_t object_count = counted == object_counts_.end() ? 0 : counted->second;
+  const auto counted = index_.object_counts.find(grant.shard_index());
+  const uint32_t object_count = counted == index_.object_counts.end() ? 0 : counted->second;
   context_.replica_host.set_seal_allowance(
       GrantId{grant.grant_id()},
       market::compute_seal_allowance(grant.capacity_bytes(),
@@ -149,17 +137,23 @@ bool PoolMember::prune_grants() {
   return !grant_ids_.empty();
 }
 
-void PoolMember::apply_update(proto::UpdateMemberRequest update) {
+bool PoolMember::apply_update(proto::UpdateMemberRequest update) {
   const bool has_new_manager = std::exchange(manager_address_, update.manager_address()) != manager_address_;
   if (has_new_manager && is_report_due_) report_scheduled_.notify_all();
   is_applying_update_ = true;
+  const absl::Cleanup end_update = [this] { is_applying_update_ = false; };
   blocked_reason_ = update.blocked_reason();
   provisional_ = update.provisional();
   salvage_grant_ids_.clear();
   for (const uint64_t grant_id : update.salvage_grant_ids()) salvage_grant_ids_.insert(GrantId{grant_id});
   proto::LayoutPart& changes = *update.mutable_changes();
-  if (update.base_catalog_revision() == 0) {
-    adopt_catalog(std::move(*changes.mutable_catalog()));
+  if (changes.has_catalog()) transfer_.reset();
+  if (update.has_catalog_page()) {
+    if (!stage_catalog_page(update)) return false;
+  } else if (update.base_catalog_revision() == 0) {
+    StagedCatalog catalog(pool_id_);
+    catalog.add_page(std::move(*changes.mutable_catalog()));
+    adopt_catalog(std::move(catalog));
   } else if (update.base_catalog_revision() == catalog_revision_) {
     for (const std::string& identity : update.revoked_identities())
       context_.layout_store.erase_credential(pool_id_, identity);
@@ -177,7 +171,7 @@ void PoolMember::apply_update(proto::UpdateMemberRequest update) {
     context_.layout_store.save_config(config);
     context_.replica_host.apply_config(config);
   }
-  is_applying_update_ = false;
+  return true;
 }
 
 // Gives the ledger the term of a rebuilt group, so that it refuses the awards and releases of an abandoned manager.
@@ -195,13 +189,35 @@ void PoolMember::fetch_catalog(const proto::ShardConfig& config) {
     catalog_calls_.spawn(fetch_catalog_from(replica.server()));
 }
 
+// Only a peer whose catalog does not change meanwhile can supply all pages. A manager that changes it delivers it too.
 Task<> PoolMember::fetch_catalog_from(proto::ServerRef server) {
   proto::GetLayoutPartRequest request;
   request.set_pool_id(to_number(pool_id_));
   request.set_server_id(server.server_id());
-  request.set_known_revision(catalog_revision_);
-  const auto response = co_await context_.server.endpoint.call(server.address(), request);
-  if (response.ok()) adopt_catalog(response->part().catalog());
+  proto::LayoutSelection& selection = *request.mutable_selection();
+  selection.set_has_all_volumes(true);
+  selection.set_has_all_credentials(true);
+  selection.set_max_page_bytes(kCatalogPageBytes);
+  StagedCatalog staged(pool_id_);
+  std::optional<Mutex::Guard> lock;
+  while (true) {
+    request.set_known_revision(catalog_revision_);
+    auto response = co_await context_.server.endpoint.call(server.address(), request);
+    if (!response.ok()) co_return;
+    proto::PoolLayout& page = *response->mutable_part()->mutable_catalog();
+    if (page.revision() <= catalog_revision_ || (lock && page.revision() != staged.header.revision())) co_return;
+    // A catalog of several pages arrives as its volumes, and then its credentials.
+    if (!lock && is_page_full(selection, page)) selection.clear_has_all_credentials();
+    const bool has_next_page = select_next_page(selection, page);
+    staged.add_page(std::move(page));
+    if (!has_next_page && selection.has_all_credentials()) co_return adopt_catalog(std::move(staged));
+    if (!has_next_page) {
+      selection.clear_has_all_volumes();
+      selection.clear_after_name();
+      selection.set_has_all_credentials(true);
+    }
+    if (!lock) lock = co_await catalog_fetch_mutex_.lock();
+  }
 }
 
 replication::VolumeAddresses PoolMember::get_addresses(VolumeId volume_id, uint32_t shard_index) const {
@@ -210,44 +226,58 @@ replication::VolumeAddresses PoolMember::get_addresses(VolumeId volume_id, uint3
   return {count_shard_blocks(volume, shard_index), volume.slot_blocks()};
 }
 
-void PoolMember::adopt_catalog(proto::PoolLayout catalog) {
-  if (catalog.revision() <= catalog_revision_) return;
-  apply_catalog(catalog);
-  context_.layout_store.save_catalog(std::move(catalog));
+bool PoolMember::stage_catalog_page(proto::UpdateMemberRequest& update) {
+  proto::CatalogPage& page = *update.mutable_catalog_page();
+  proto::PoolLayout& catalog = *page.mutable_catalog();
+  if (page.index() == 0) transfer_.emplace(page.transfer_id(), 0, StagedCatalog(pool_id_));
+  if (!transfer_ || transfer_->transfer_id != page.transfer_id() || page.index() > transfer_->page_count ||
+      catalog.revision() < transfer_->catalog.header.revision()) {
+    return false;
+  }
+  for (const std::string& bytes : page.encoded_volumes()) {
+    if (!catalog.add_volumes()->ParseFromString(bytes)) return false;
+  }
+  StagedCatalog& staged = transfer_->catalog;
+  for (const uint32_t volume_id : update.deleted_volume_ids()) staged.erase_volume(VolumeId{volume_id});
+  for (const std::string& identity : update.revoked_identities()) staged.records.erase_credential(identity);
+  staged.add_page(std::move(catalog));
+  transfer_->page_count = page.index() + 1;
+  if (page.is_last()) adopt_catalog(std::move(std::exchange(transfer_, std::nullopt)->catalog));
+  return true;
 }
 
-void PoolMember::apply_catalog(const proto::PoolLayout& catalog) {
-  if (catalog.revision() == 0) return;
-  object_counts_.clear();
-  replication::VolumeSet volumes{.next_id = VolumeId{catalog.next_volume_id()}};
-  for (const proto::VolumeLayout& volume : catalog.volumes()) {
-    count_objects(volume, 1);
-    if (!volumes_->is_deleted(VolumeId{volume.volume_id()})) add_volume(volumes, volume);
-  }
+void PoolMember::adopt_catalog(StagedCatalog catalog) {
+  if (catalog.header.revision() <= catalog_revision_) return;
+  replace_index(std::move(catalog.index), catalog.header);
+  context_.layout_store.save_catalog(catalog.header, std::move(catalog.records));
+}
+
+void PoolMember::replace_index(VolumeIndex index, const proto::PoolLayout& header) {
+  index_.object_counts = std::move(index.object_counts);
+  replication::VolumeSet& volumes = *index.volumes;
+  volumes.next_id = VolumeId{header.next_volume_id()};
+  std::vector<VolumeId> deleted_ids;
+  std::ranges::copy_if(volumes.live_ids, std::back_inserter(deleted_ids),
+                       [&](VolumeId volume_id) { return volumes_->is_deleted(volume_id); });
+  for (const VolumeId volume_id : deleted_ids) erase_volume(volumes, volume_id);
   if (volumes.next_id >= volumes_->next_id) *volumes_ = std::move(volumes);
-  apply_catalog_header(catalog);
+  apply_catalog_header(header);
 }
 
 void PoolMember::apply_catalog_changes(proto::PoolLayout changes, std::span<const uint32_t> deleted_ids) {
   // A crash may have left later volumes in the store, which are not counted.
   const auto uncount_objects = [&](VolumeId volume_id) {
-    if (volume_id < volumes_->next_id) count_objects(context_.layout_store.load_volume(pool_id_, volume_id), -1);
+    if (volume_id < volumes_->next_id) index_.count_objects(context_.layout_store.load_volume(pool_id_, volume_id), -1);
   };
   for (const uint32_t volume_id : deleted_ids) {
     uncount_objects(VolumeId{volume_id});
-    volumes_->live_ids.erase(VolumeId{volume_id});
-    volumes_->slot_blocks.erase(VolumeId{volume_id});
-    volumes_->cleaned_ids.erase(VolumeId{volume_id});
-    volumes_->holders.erase(VolumeId{volume_id});
-    volumes_->holder_identities.erase(VolumeId{volume_id});
-    volumes_->rollbacks.erase(VolumeId{volume_id});
-    volumes_->retained_ids.erase(VolumeId{volume_id});
+    erase_volume(*volumes_, VolumeId{volume_id});
   }
   for (const proto::VolumeLayout& volume : changes.volumes()) {
     const VolumeId volume_id{volume.volume_id()};
     uncount_objects(volume_id);
-    count_objects(volume, 1);
-    if (!volumes_->is_deleted(volume_id)) add_volume(*volumes_, volume);
+    index_.count_objects(volume, 1);
+    if (!volumes_->is_deleted(volume_id)) index_.add_volume(volume);
   }
   volumes_->next_id = std::max(volumes_->next_id, VolumeId{changes.next_volume_id()});
   apply_catalog_header(changes);

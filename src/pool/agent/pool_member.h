@@ -9,8 +9,10 @@
 #include "market/ledger.h"
 #include "pool/agent/layout_store.h"
 #include "pool/agent/report_delta.h"
+#include "pool/agent/staged_catalog.h"
 #include "pool/server_context.h"
 #include "replication/replica_host.h"
+#include "runtime/mutex.h"
 
 namespace fedpool::pool {
 
@@ -48,7 +50,8 @@ class PoolMember {
   // Forgets the grants that the ledger has released. Returns whether any remains.
   bool prune_grants();
 
-  void apply_update(proto::UpdateMemberRequest update);
+  // Returns false if it refuses update.catalog_page.
+  bool apply_update(proto::UpdateMemberRequest update);
   // Lets the members resume without a manager. A gateway delivers a config only if it cannot do without the member.
   void apply_stored_configs();
   // Starts to ask the members of `config` for a newer catalog, so that a write needs no manager.
@@ -88,15 +91,20 @@ class PoolMember {
   [[nodiscard]] proto::DrainingPool get_drain_status() const;
 
  private:
-  void apply_catalog(const proto::PoolLayout& catalog);
+  struct Transfer {
+    uint64_t transfer_id = 0;
+    uint32_t page_count = 0;
+    StagedCatalog catalog;
+  };
+
+  bool stage_catalog_page(proto::UpdateMemberRequest& update);
+  void replace_index(VolumeIndex index, const proto::PoolLayout& header);
   // Also stores them. See LayoutStore::save_catalog_changes().
   void apply_catalog_changes(proto::PoolLayout changes, std::span<const uint32_t> deleted_ids);
   void apply_catalog_header(const proto::PoolLayout& catalog);
-  // `sign` is -1 for a volume that is deleted or replaced.
-  void count_objects(const proto::VolumeLayout& volume, int sign);
   void reserve_seals(const proto::Grant& grant) const;
   void record_rebuild(uint64_t term);
-  void adopt_catalog(proto::PoolLayout catalog);
+  void adopt_catalog(StagedCatalog catalog);
   Task<> fetch_catalog_from(proto::ServerRef server);
   [[nodiscard]] uint64_t sum_byte_counts() const;
   Task<> run_reports();
@@ -113,10 +121,11 @@ class PoolMember {
   uint64_t reported_byte_sum_ = 0;
   std::string pool_name_;
   uint64_t catalog_revision_ = 0;
-  std::map<uint32_t, uint32_t> object_counts_;  // By shard_index, according to the catalog.
+  VolumeIndex index_;
   // A deleted volume stays deleted here, whatever a later catalog says.
-  std::shared_ptr<replication::VolumeSet> volumes_ = std::make_shared<replication::VolumeSet>();
-  Address manager_address_;  // Empty if unknown.
+  std::shared_ptr<replication::VolumeSet> volumes_ = index_.volumes;
+  std::optional<Transfer> transfer_;  // From the manager.
+  Address manager_address_;           // Empty if unknown.
   std::string blocked_reason_;
   proto::Resources provisional_;
   bool is_report_due_ = false;
@@ -125,6 +134,7 @@ class PoolMember {
   bool is_disowned_ = false;
   uint64_t stamped_term_ = 0;
   Condition report_scheduled_;
+  Mutex catalog_fetch_mutex_{context_.server.runtime};  // One peer at a time supplies the pages after the first.
   TaskScope catalog_calls_;
   TaskScope directory_report_;
   TaskScope tasks_;

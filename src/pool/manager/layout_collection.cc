@@ -15,9 +15,10 @@ namespace {
 
 class LayoutCollector {
  public:
-  LayoutCollector(const ServerContext& server, Duration timeout, bool requests_reports = false)
+  LayoutCollector(const ServerContext& server, Duration timeout, bool requests_reports, bool omits_records)
       : server_(server),
         requests_reports_(requests_reports),
+        omits_records_(omits_records),
         deadline_(server.runtime.get_time() + timeout),
         call_finished_(server.runtime) {}
 
@@ -64,8 +65,15 @@ class LayoutCollector {
     return indices;
   }
 
+  void merge_member_part(const proto::ServerRef& member, const proto::LayoutPart& part) {
+    if (part.catalog().revision() > result_.layout.revision()) {
+      result_.layout = part.catalog();
+      result_.catalog_source = member;
+    }
+    merge_part(part);
+  }
+
   void merge_part(const proto::LayoutPart& part) {
-    if (part.catalog().revision() > result_.layout.revision()) result_.layout = part.catalog();
     if (part.has_roster() && part.roster().term() >= result_.term) {
       result_.term = part.roster().term();
       voters_ = part.roster().voters();
@@ -144,6 +152,7 @@ class LayoutCollector {
     request.set_server_id(member.server_id());
     request.set_requests_report(requests_reports_);
     request.set_known_revision(result_.layout.revision());
+    if (omits_records_) request.mutable_selection()->set_omits_shards(true);
     return request;
   }
 
@@ -156,7 +165,7 @@ class LayoutCollector {
     request.set_requests_roster_members(true);
     const auto response =
         co_await server_.endpoint.call(member.address(), request, (deadline_ - server_.runtime.get_time()) * 2 / 3);
-    if (response.ok()) merge_part(response->part());
+    if (response.ok()) merge_member_part(member, response->part());
     co_return response.ok();
   }
 
@@ -169,13 +178,14 @@ class LayoutCollector {
       located_shards_.insert(config.shard_index());
       result_.stored_shards.emplace(get_server_id(member), config.shard_index());
     }
-    merge_part(response.part());
+    merge_member_part(member, response.part());
     if (co_await fetch_roster_members(member, response.part().roster().members_digest()))
       answered_ids_.insert(get_server_id(member));
   }
 
   const ServerContext& server_;
   bool requests_reports_;
+  bool omits_records_;
   TimePoint deadline_;
   CollectedLayout result_;
   std::map<uint32_t, proto::ShardConfig> configs_;
@@ -203,14 +213,14 @@ bool CollectedLayout::has_majority() const {
 
 Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLayout layout, proto::PoolRoster roster,
                                      Duration timeout) {
-  LayoutCollector collector(server, timeout);
+  LayoutCollector collector(server, timeout, /*requests_reports=*/false, /*omits_records=*/true);
   co_await collector.collect_parts(std::move(layout), std::move(roster));
   co_return collector.take_result();
 }
 
 Task<CollectedLayout> collect_layout_and_reports(const ServerContext& server, proto::PoolLayout layout,
-                                                 proto::PoolRoster roster, Duration timeout) {
-  LayoutCollector collector(server, timeout, /*requests_reports=*/true);
+                                                 proto::PoolRoster roster, Duration timeout, bool omits_records) {
+  LayoutCollector collector(server, timeout, /*requests_reports=*/true, omits_records);
   co_await collector.collect_parts(std::move(layout), std::move(roster));
   collector.find_unlocated_shards();
   co_return collector.take_result();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -12,6 +13,7 @@ namespace fedpool::pool {
 struct CollectedLayout {
   // Has the newest catalog, the newest config of each shard, and the voters of the newest roster.
   proto::PoolLayout layout;
+  std::optional<proto::ServerRef> catalog_source;   // Absent if the initial layout had the newest catalog.
   uint64_t term = 0;                                // Of the newest roster.
   std::set<ServerId> members;                       // The servers that store a part.
   std::vector<proto::ServerRef> silent_servers;     // Those that a roster or a config names, and that did not answer.
@@ -29,11 +31,14 @@ struct CollectedLayout {
 };
 
 // Merges `layout` with the parts that the pool's servers store: those in `roster`, and all that their parts name.
-// Needs no manager. Returns once all have answered or failed, at the latest after `timeout`.
+// Needs no manager. Returns once all have answered or failed, at the latest after `timeout`. Requests only the headers
+// of their catalogs.
 Task<CollectedLayout> collect_layout(const ServerContext& server, proto::PoolLayout layout, proto::PoolRoster roster,
                                      Duration timeout);
 
+// Requests the records of a newer catalog too, unless `omits_records`.
 Task<CollectedLayout> collect_layout_and_reports(const ServerContext& server, proto::PoolLayout layout,
-                                                 proto::PoolRoster roster, Duration timeout);
+                                                 proto::PoolRoster roster, Duration timeout,
+                                                 bool omits_records = false);
 
 }  // namespace fedpool::pool

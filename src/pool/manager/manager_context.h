@@ -25,6 +25,7 @@ struct ManagerContext {
   // A member that has this revision gets a later catalog only together with another change.
   uint64_t published_catalog_revision = state.get_snapshot().catalog_revision();
   CallPacer call_pacer{server.runtime};
+  CallPacer page_pacer{server.runtime};  // Keeps the transfers of catalogs out of the queue of call_pacer.
   ShardQueue shard_queue;
   bool is_merging_layouts = false;  // See merge_member_layouts().
   // Notified after each change of the state or of the observations.

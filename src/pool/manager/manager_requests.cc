@@ -24,6 +24,18 @@ constexpr Duration kEvictionTimeout = 4s;
 constexpr Duration kEvictionPollInterval = 100ms;
 constexpr size_t kMaxListedNameCount = 8;
 
+// A deletion between two steps may hide a volume.
+Task<std::vector<std::string>> scan_narrow_volumes(ManagerContext& context, DeviceIops device_iops) {
+  constexpr int kVolumesPerStep = 128;
+  std::vector<std::string> names;
+  for (int index = 0; index < context.state.get_snapshot().volumes_size(); index += kVolumesPerStep) {
+    if (index > 0) co_await sleep_for(context.server.runtime, 200us);
+    std::ranges::move(list_narrow_volumes(context.state, device_iops, index, kVolumesPerStep),
+                      std::back_inserter(names));
+  }
+  co_return names;
+}
+
 void add_narrow_volume_warning(std::string& warning, const std::vector<std::string>& volume_names) {
   if (volume_names.empty()) return;
   warning += fmt::format(
@@ -238,7 +250,7 @@ ResponseTask<proto::SetPoolTargetRequest> Manager::handle_request(proto::SetPool
   if (request.request_id() == 0) co_return response;
   Confirmation confirmation = co_await confirm_catalog(context_);
   if (confirmation.ok() && request.has_iops())
-    add_narrow_volume_warning(*confirmation, list_narrow_volumes(context_.state, get_device_iops()));
+    add_narrow_volume_warning(*confirmation, co_await scan_narrow_volumes(context_, get_device_iops()));
   co_return make_response<proto::SetPoolTargetRequest>(confirmation, std::move(response));
 }
 

@@ -235,13 +235,14 @@ Task<> MemberSession::run_calls() {
   if (!view_.peer.is_responsive || view_.peer.incarnation == Incarnation{}) co_return;
   while (context_.needs_recovery()) co_await has_work_.wait();
   while (true) {
+    if (delivery_.transfer) co_await context_.page_pacer.wait_for_turn();
     co_await context_.call_pacer.wait_for_turn();
     Delivery delivery = delivery_;
     const proto::UpdateMemberRequest update = make_update(delivery);
     bool is_successful = true;
     // The bid of a repair grows stale with each round trip.
     const bool is_award_urgent = ledger_steps_ && ledger_steps_->releases.empty();
-    if (!is_award_urgent && (is_report_due_ || update.has_changes())) {
+    if (!is_award_urgent && (is_report_due_ || update.has_changes() || update.has_catalog_page())) {
       is_successful = co_await send_update(update, delivery);
     } else if (ledger_steps_) {
       is_successful = co_await run_ledger_steps(*std::exchange(ledger_steps_, std::nullopt));
@@ -280,7 +281,8 @@ proto::UpdateMemberRequest MemberSession::make_update(Delivery& delivery) const 
   add_configs(request, delivery);
   const uint64_t due_revision = request.has_changes() || is_report_due_ ? state.get_snapshot().catalog_revision()
                                                                         : context_.published_catalog_revision;
-  if (delivery.reported_catalog_revision < due_revision) add_catalog(request, delivery.reported_catalog_revision);
+  if (delivery.reported_catalog_revision < due_revision) add_catalog(request, delivery);
+  if (!request.has_catalog_page()) delivery.transfer.reset();
   return request;
 }
 
@@ -296,25 +298,24 @@ void MemberSession::add_configs(proto::UpdateMemberRequest& request, Delivery& d
   delivery.config_revision = state.get_snapshot().revision();
 }
 
-void MemberSession::add_catalog(proto::UpdateMemberRequest& request, uint64_t base_revision) const {
+void MemberSession::add_catalog(proto::UpdateMemberRequest& request, Delivery& delivery) const {
   const ReplicatedState& state = context_.state;
-  proto::PoolLayout& catalog = *request.mutable_changes()->mutable_catalog();
-  const std::optional<std::set<CatalogKey>> changed_keys = state.list_catalog_changes(base_revision);
-  catalog = changed_keys ? state.make_catalog({}) : state.make_catalog();
-  if (!changed_keys) return;
-  request.set_base_catalog_revision(base_revision);
-  for (const CatalogKey& key : *changed_keys) {
-    if (const auto* identity = std::get_if<std::string>(&key)) {
-      if (const proto::PoolCredential* credential = state.find_credential(*identity)) {
-        *catalog.add_credentials() = *credential;
-      } else {
-        request.add_revoked_identities(*identity);
-      }
-    } else if (const proto::VolumeLayout* volume = state.find_volume(std::get<VolumeId>(key))) {
-      *catalog.add_volumes() = *volume;
-    } else {
-      request.add_deleted_volume_ids(to_number(std::get<VolumeId>(key)));
-    }
+  std::optional<CatalogTransfer> transfer = std::exchange(delivery.transfer, std::nullopt);
+  if (const auto changed_keys = state.list_catalog_changes(delivery.reported_catalog_revision)) {
+    request.set_base_catalog_revision(delivery.reported_catalog_revision);
+    proto::PoolLayout& catalog = *request.mutable_changes()->mutable_catalog() = state.make_catalog({});
+    add_catalog_changes(state, *changed_keys, catalog, request);
+  } else if (state.get_catalog_bytes() <= kCatalogPageBytes || !context_.server.endpoint.is_version_gate_open()) {
+    *request.mutable_changes()->mutable_catalog() = state.make_catalog();
+  } else {
+    if (!transfer) transfer.emplace(context_.server.runtime.get_random().draw_id<uint64_t>());
+    add_catalog_page(state, *transfer, request);
+    if (request.catalog_page().is_last()) return;
+    // A member gets no config before the catalog.
+    request.clear_changes();
+    request.clear_roster_base();
+    delivery = delivery_;
+    delivery.transfer = transfer;
   }
 }
 
@@ -332,9 +333,13 @@ void MemberSession::add_roster(proto::UpdateMemberRequest& request, Delivery& de
 
 Task<bool> MemberSession::send_update(const proto::UpdateMemberRequest& request, Delivery delivery) {
   is_report_due_ = false;
-  context_.call_pacer.record_call(request.changes().configs_size());
+  const size_t page_item_count = request.catalog_page().ByteSizeLong() / kKiB;
+  context_.call_pacer.record_call(request.changes().configs_size() + page_item_count);
+  if (request.has_catalog_page()) context_.page_pacer.record_call(page_item_count);
   const auto response = co_await context_.server.endpoint.call(view_.peer.server.address(), request);
-  const bool is_delivered = response.ok() && Incarnation{response->report().incarnation()} == view_.peer.incarnation;
+  if (response.ok() && response->is_page_refused()) delivery_.transfer.reset();
+  const bool is_delivered = response.ok() && !response->is_page_refused() &&
+                            Incarnation{response->report().incarnation()} == view_.peer.incarnation;
   if (is_delivered) {
     delivery.report_sequence = delivery_.report_sequence;
     delivery.reported_catalog_revision = delivery_.reported_catalog_revision;

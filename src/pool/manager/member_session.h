@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/task_scope.h"
+#include "pool/manager/catalog_transfer.h"
 #include "pool/manager/manager_context.h"
 #include "pool/reconciler/reconciler.h"
 
@@ -46,6 +47,7 @@ class MemberSession {
     // The last roster sent, and the stored members that it was for.
     uint64_t roster_version = 0;
     uint64_t roster_base_digest = 0;
+    std::optional<CatalogTransfer> transfer;
   };
 
   [[nodiscard]] const ShardIndex::ServerShards& get_shards() const;
@@ -59,7 +61,7 @@ class MemberSession {
   Task<> run_calls();
   [[nodiscard]] proto::UpdateMemberRequest make_update(Delivery& delivery) const;
   void add_configs(proto::UpdateMemberRequest& request, Delivery& delivery) const;
-  void add_catalog(proto::UpdateMemberRequest& request, uint64_t base_revision) const;
+  void add_catalog(proto::UpdateMemberRequest& request, Delivery& delivery) const;
   void add_roster(proto::UpdateMemberRequest& request, Delivery& delivery) const;
   Task<bool> send_update(const proto::UpdateMemberRequest& request, Delivery delivery);
   Task<bool> run_ledger_steps(LedgerSteps steps);

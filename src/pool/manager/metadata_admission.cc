@@ -35,8 +35,8 @@ int count_foreign_clones(const proto::VolumeLayout& volume) {
 // refused, so its size must be bounded.
 bool is_growth(const proto::VolumeLayout& stored, const proto::VolumeLayout& changed) {
   // The release of a holder only moves its name, and the first other release is as small as a claim.
-  const int free_release_count = std::max(
-      1, stored.exclusive().released_gateways_size() + (stored.exclusive().holder().empty() ? 0 : 1));
+  const int free_release_count =
+      std::max(1, stored.exclusive().released_gateways_size() + (stored.exclusive().holder().empty() ? 0 : 1));
   return changed.size_bytes() > stored.size_bytes() || changed.segments_size() > stored.segments_size() ||
          changed.snapshots_size() > stored.snapshots_size() || sum_label_bytes(changed) > sum_label_bytes(stored) ||
          count_foreign_clones(changed) > count_foreign_clones(stored) ||

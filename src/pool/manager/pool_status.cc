@@ -10,12 +10,9 @@
 #include "base/quantity.h"
 #include "pool/manager/corruption_status.h"
 #include "pool/reconciler/shard_availability.h"
-#include "pool/snapshots/clone_commands.h"
-#include "pool/snapshots/snapshot_damage.h"
 #include "pool/snapshots/snapshot_space.h"
 #include "pool/state/late_requests.h"
 #include "replication/member_identity.h"
-#include "replication/volume_layout.h"
 
 namespace fedpool::pool {
 namespace {
@@ -401,39 +398,6 @@ proto::PoolStatus make_committed_status(const ReplicatedState& state, const Shar
   status.set_name(state.get_header().name());
   *status.mutable_target() = state.get_target();
   *status.mutable_labels() = state.get_header().labels();
-  std::vector<std::string> orphan_names;
-  for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
-    proto::VolumeStatus& volume_status = *status.add_volumes();
-    volume_status.set_name(volume.name());
-    volume_status.set_size_bytes(volume.size_bytes());
-    volume_status.set_volume_id(volume.volume_id());
-    *volume_status.mutable_labels() = volume.labels();
-    volume_status.set_max_iops(volume.max_iops());
-    volume_status.set_max_bandwidth(volume.max_bandwidth());
-    if (volume.has_exclusive()) *volume_status.mutable_exclusive() = volume.exclusive();
-    if (volume.has_rollback()) *volume_status.mutable_rollback() = volume.rollback();
-    if (volume.has_source()) *volume_status.mutable_source() = volume.source();
-    if (is_source_incomplete(state, volume)) orphan_names.push_back(volume.name());
-    if (const auto prefix = replication::find_addressable_prefix(volume)) {
-      status.add_warnings(fmt::format(
-          "volume {} has addresses for only {}; raise the pool's --capacity by {}, and repeat the `volume resize`",
-          volume.name(), format_size(prefix->size_bytes()), format_size(volume.size_bytes() - prefix->size_bytes())));
-    }
-    if (volume.has_retention()) *volume_status.mutable_retention() = volume.retention();
-    status.set_snapshot_count(status.snapshot_count() + volume.snapshots_size());
-  }
-  if (!orphan_names.empty()) {
-    status.add_warnings(
-        fmt::format("the sources of these clones have lost blocks, so unwritten blocks fail to read: {}; "
-                    "unless a disk fault ends, restore them from a backup or delete them",
-                    format_name_list(orphan_names, kMaxListedNameCount)));
-  }
-  if (const std::vector<std::string> names = list_damaged_snapshots(state); !names.empty()) {
-    status.add_warnings(
-        fmt::format("a recovery has given up blocks of these snapshots, which expire once no clone "
-                    "needs their other blocks: {}",
-                    format_name_list(names, kMaxListedNameCount)));
-  }
   const ShardScan::Totals& totals = scan.get_totals();
   status.set_shard_count(totals.shard_count);
   for (const uint64_t byte_count : state.get_plan().capacity_bytes())
@@ -460,27 +424,6 @@ void add_reason(proto::PoolStatus& status, proto::PoolState state, std::string r
   status.add_reasons(std::move(reason));
 }
 
-void add_blocked_volumes(proto::PoolStatus& status,
-                         const google::protobuf::RepeatedPtrField<proto::VolumeLayout>& volumes,
-                         const ShardSet& unwritable_shards) {
-  if (unwritable_shards.empty()) return;
-  std::vector<bool> is_unwritable(*unwritable_shards.rbegin() + 1);
-  for (const uint32_t index : unwritable_shards) is_unwritable[index] = true;
-  const auto is_blocked = [&](const proto::VolumeSegment& segment) {
-    return std::ranges::any_of(replication::list_shard_indices(segment),
-                               [&](uint32_t index) { return index < is_unwritable.size() && is_unwritable[index]; });
-  };
-  NameSet names;
-  for (const proto::VolumeLayout& volume : volumes) {
-    if (std::ranges::any_of(volume.segments(), is_blocked)) names.insert(volume.name());
-  }
-  for (proto::VolumeStatus& volume : *status.mutable_volumes()) volume.set_is_blocked(names.contains(volume.name()));
-  if (names.empty()) return;
-  status.add_warnings(fmt::format("the shards that serve no reads or no writes block parts of {} of {}: {}",
-                                  names.size(), format_count(volumes.size(), "volume"),
-                                  format_name_list(names, kMaxListedNameCount)));
-}
-
 void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations,
                       const ShardScan& scan) {
   const ShardScan::Totals& totals = scan.get_totals();
@@ -494,7 +437,8 @@ void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, c
   status.set_unwritable_shard_count(problems.lost.shard_count + problems.unconfirmed.shard_count +
                                     problems.unreadable.shard_count + problems.unwritable.shard_count);
   add_problems(status, problems);
-  add_blocked_volumes(status, state.get_snapshot().volumes(), problems.unwritable_shards);
+  status.mutable_unwritable_shard_indices()->Assign(problems.unwritable_shards.begin(),
+                                                    problems.unwritable_shards.end());
   add_member_problems(status, state, observations);
   add_standby_warnings(status, totals.unprotected_count, totals.dependent_count);
   add_snapshot_warning(status);

@@ -32,16 +32,11 @@ class ShardScan {
   std::unique_ptr<Totals> totals_;
 };
 
-// Returns the fields that follow from the committed state alone. The state is healthy only if the pool is ACTIVE.
+// Returns the fields that follow from the committed header and shards. The state is healthy only if the pool is ACTIVE.
 proto::PoolStatus make_committed_status(const ReplicatedState& state, const ShardScan& scan);
 
 // Adds `reason`, and lowers the state to `state` if it is better.
 void add_reason(proto::PoolStatus& status, proto::PoolState state, std::string reason);
-
-// Marks and names the `volumes` that have blocks in `unwritable_shards`.
-void add_blocked_volumes(proto::PoolStatus& status,
-                         const google::protobuf::RepeatedPtrField<proto::VolumeLayout>& volumes,
-                         const ShardSet& unwritable_shards);
 
 // Both add what only the manager knows.
 void add_shard_health(proto::PoolStatus& status, const ReplicatedState& state, const Observations& observations,

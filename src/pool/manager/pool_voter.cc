@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "pool/manager/pool_status.h"
+#include "pool/manager/volume_scan.h"
 #include "pool/state/slo_history.h"
 
 namespace fedpool::pool {
@@ -145,7 +146,13 @@ bool PoolVoter::advance_scan(ShardScan& scan, size_t max_count) const {
   return scan.add_shards(state_, manager_ ? &manager_->get_observations() : nullptr, max_count);
 }
 
-proto::PoolStatus PoolVoter::make_status(ShardScan scan) const {
+proto::PoolStatus PoolVoter::make_status() const {
+  proto::PoolStatus status = make_shard_status({});
+  VolumeScan(status, /*lists_volumes=*/true).add_volumes(state_, SIZE_MAX);
+  return status;
+}
+
+proto::PoolStatus PoolVoter::make_shard_status(ShardScan scan) const {
   advance_scan(scan, SIZE_MAX);
   proto::PoolStatus status = make_committed_status(state_, scan);
   for (proto::ServerRef& voter : group_.get_voters()) *status.add_voters() = std::move(voter);

@@ -40,8 +40,10 @@ class PoolVoter final : public consensus::StateMachine {
   }
   // See ShardScan::add_shards.
   bool advance_scan(ShardScan& scan, size_t max_count) const;
-  // Completes `scan`.
-  [[nodiscard]] proto::PoolStatus make_status(ShardScan scan = {}) const;
+  // Completes `scan`. The result lacks what a VolumeScan adds.
+  [[nodiscard]] proto::PoolStatus make_shard_status(ShardScan scan) const;
+  // Returns the whole status in one step, which grows with the pool.
+  [[nodiscard]] proto::PoolStatus make_status() const;
 
  private:
   [[nodiscard]] proto::PoolSnapshot parse_snapshot(std::string_view snapshot) const;

@@ -8,6 +8,7 @@
 #include "pool/manager/corruption_status.h"
 #include "pool/manager/layout_collection.h"
 #include "pool/manager/pool_status.h"
+#include "pool/manager/volume_scan.h"
 #include "pool/reconciler/shard_availability.h"
 #include "replication/member_identity.h"
 
@@ -88,12 +89,23 @@ void add_outages(proto::PoolStatus& status, const CollectedLayout& collected,
   }
   add_outage(status, proto::POOL_STATE_UNAVAILABLE, unreadable, "have no read quorum");
   add_outage(status, proto::POOL_STATE_DEGRADED, unwritable, "serve reads but no writes");
-  add_blocked_volumes(status, collected.layout.volumes(), unwritable_shards);
+  status.mutable_unwritable_shard_indices()->Assign(unwritable_shards.begin(), unwritable_shards.end());
   for (const std::string& text : {describe_hidden_blocks(collected.layout.volumes(), observations),
                                   describe_corrupt_blocks(collected.layout, observations)}) {
     if (!text.empty()) add_reason(status, proto::POOL_STATE_UNAVAILABLE, text);
   }
   status.set_unwritable_shard_count(unreadable.shard_count + unwritable.shard_count);
+}
+
+std::set<VolumeId> list_volumes_with_bad_blocks(const CollectedLayout& collected) {
+  std::set<VolumeId> volume_ids;
+  for (const auto& [server_id, report] : collected.reports) {
+    for (const proto::GrantReport& grant : report.grants()) {
+      volume_ids.insert(VolumeId{grant.hidden_range().volume_id()});
+      for (const proto::CorruptRange& range : grant.corrupt_ranges()) volume_ids.insert(VolumeId{range.volume_id()});
+    }
+  }
+  return volume_ids;
 }
 
 }  // namespace
@@ -120,10 +132,15 @@ void add_member_views(Observations& observations, const replication::ShardQuorum
   }
 }
 
-Task<> inspect_shards(const ServerContext& server, proto::PoolLayout layout, proto::PoolStatus& status) {
+Task<> inspect_shards(const ServerContext& server, proto::PoolLayout layout,
+                      std::function<const proto::VolumeLayout*(VolumeId)> find_volume, proto::PoolStatus& status) {
   if (FEDPOOL_PLANTED_BUG("pool.status_skips_inspection")) co_return;
-  const CollectedLayout collected =
-      co_await collect_layout_and_reports(server, std::move(layout), {}, kInspectionTimeout);
+  CollectedLayout collected =
+      co_await collect_layout_and_reports(server, std::move(layout), {}, kInspectionTimeout, /*omits_records=*/true);
+  collected.layout.clear_volumes();
+  for (const VolumeId volume_id : list_volumes_with_bad_blocks(collected)) {
+    if (const proto::VolumeLayout* volume = find_volume(volume_id)) *collected.layout.add_volumes() = *volume;
+  }
   add_outages(status, collected);
 }
 
@@ -137,6 +154,9 @@ Task<Result<proto::PoolStatus>> inspect_shards_as_member(const ServerContext& se
   status.set_state(proto::POOL_STATE_DEGRADED);
   status.set_shard_count(collected.layout.shards_size() + collected.unlocated_shards.size());
   add_outages(status, collected, collected.unlocated_shards);
+  BlockedVolumes blocked_volumes(status);
+  for (const proto::VolumeLayout& volume : collected.layout.volumes()) blocked_volumes.add_volume(volume);
+  blocked_volumes.add_warning(status);
   co_return status;
 }
 

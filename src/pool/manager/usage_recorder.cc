@@ -47,7 +47,12 @@ ResponseTask<proto::GetUsageRequest> UsageRecorder::get_usage(proto::GetUsageReq
   const proto::PoolUsage& usage = context_.state.get_snapshot().usage();
   proto::GetUsageRequest::Response response;
   if (request.selected_volume_id() == 0) {
-    *response.mutable_volumes() = usage.volumes();
+    const auto& volumes = usage.volumes();
+    const uint32_t last_id = request.last_volume_id() == 0 ? UINT32_MAX : request.last_volume_id();
+    for (auto volume = std::ranges::lower_bound(volumes, request.first_volume_id(), {}, &proto::VolumeUsage::volume_id);
+         volume != volumes.end() && volume->volume_id() <= last_id; ++volume) {
+      *response.add_volumes() = *volume;
+    }
   } else if (const proto::VolumeUsage* volume = find_usage(usage, request.selected_volume_id())) {
     *response.add_volumes() = *volume;
   }

@@ -127,10 +127,10 @@ proto::PoolCommand make_loss_command(const ReplicatedState& state, bool may_mark
   return command;
 }
 
-std::vector<std::string> list_damaged_snapshots(const ReplicatedState& state) {
+std::vector<std::string> list_damaged_snapshots(const ReplicatedState& state, VolumeRange volumes) {
   std::vector<std::string> names;
   const bool has_loss = has_given_up_writes(state);
-  for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
+  for (const proto::VolumeLayout& volume : volumes) {
     for (const VolumeSnapshot& snapshot : volume.snapshots()) {
       if (snapshot.state() != VolumeSnapshot::EXPIRED &&
           (has_loss ? is_snapshot_damaged(state, volume, snapshot) : snapshot.is_damaged()))

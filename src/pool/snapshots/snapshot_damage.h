@@ -6,12 +6,15 @@
 // in it. The rebuild of a pool's group may also continue from members that have missed a move, which no config shows.
 // After either, each volume is therefore verified against the contents of its shards.
 
+#include <ranges>
 #include <vector>
 
 #include "pool/snapshots/task_runner.h"
 #include "pool/state/replicated_state.h"
 
 namespace fedpool::pool {
+
+using VolumeRange = std::ranges::subrange<google::protobuf::RepeatedPtrField<proto::VolumeLayout>::const_iterator>;
 
 // Returns the first revision after the latest recovery of `config`'s shard, or 0.
 uint64_t get_recovery_revision(const proto::ShardConfig& config);
@@ -29,7 +32,10 @@ Status check_not_damaged(const ReplicatedState& state, const proto::VolumeLayout
 // clone needs its blocks in the other shards. It gets is_damaged if `may_mark`.
 proto::PoolCommand make_loss_command(const ReplicatedState& state, bool may_mark);
 // Returns VOLUME@SNAPSHOT for each damaged snapshot that has not expired.
-std::vector<std::string> list_damaged_snapshots(const ReplicatedState& state);
+std::vector<std::string> list_damaged_snapshots(const ReplicatedState& state, VolumeRange volumes);
+inline std::vector<std::string> list_damaged_snapshots(const ReplicatedState& state) {
+  return list_damaged_snapshots(state, state.get_snapshot().volumes());
+}
 
 // Whether a recovery may have given up writes of the volume's flattening. The volume's next cleanup ends this.
 bool is_flattening_unverified(const ReplicatedState& state, const proto::VolumeLayout& volume);

@@ -1,5 +1,6 @@
 #include "pool/state/layout_selection.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -15,12 +16,8 @@ const proto::LayoutSelection& get_full_selection() {
   return selection;
 }
 
-std::set<VolumeId> select_volume_ids(const VolumeNameIndex& name_index, const proto::LayoutSelection& selection) {
-  std::set<VolumeId> volume_ids;
-  for (const std::string& name : selection.volume_names()) {
-    if (const auto entry = name_index.find(name); entry != name_index.end()) volume_ids.insert(entry->second);
-  }
-  return volume_ids;
+bool is_paged(const proto::LayoutSelection& selection) {
+  return !selection.after_name().empty() || selection.max_record_count() != 0 || selection.max_page_bytes() != 0;
 }
 
 std::set<std::string_view> select_identities(const proto::LayoutSelection& selection) {
@@ -28,25 +25,16 @@ std::set<std::string_view> select_identities(const proto::LayoutSelection& selec
   return {selection.credential_identities().begin(), selection.credential_identities().end()};
 }
 
-void add_selected_credentials(proto::PoolLayout& layout,
-                              const google::protobuf::RepeatedPtrField<proto::PoolCredential>& credentials,
-                              const proto::LayoutSelection& selection) {
-  if (selection.has_all_credentials()) *layout.mutable_credentials() = credentials;
-  const std::set<std::string_view> identities = select_identities(selection);
-  if (identities.empty()) return;
-  for (const proto::PoolCredential& credential : credentials) {
-    if (identities.contains(credential.identity())) *layout.add_credentials() = credential;
-  }
-}
-
-void add_selected_volumes(proto::PoolLayout& layout,
-                          const google::protobuf::RepeatedPtrField<proto::VolumeLayout>& volumes,
-                          const proto::LayoutSelection& selection) {
-  if (!selection.has_all_volumes() && selection.volume_names().empty()) return;
-  const std::set<std::string_view> names(selection.volume_names().begin(), selection.volume_names().end());
-  for (const proto::VolumeLayout& volume : volumes) {
-    if (selection.has_all_volumes() || names.contains(volume.name())) *layout.add_volumes() = volume;
-  }
+void erase_unselected_records(proto::PoolLayout& layout, const proto::LayoutSelection& selection) {
+  const auto erase_records = [&](auto& records, bool has_all, const auto& names) {
+    const std::set<std::string_view> selected(names.begin(), names.end());
+    const auto is_unselected = [&](const auto& record) {
+      return has_all ? get_record_name(record) <= selection.after_name() : !selected.contains(get_record_name(record));
+    };
+    records.erase(std::remove_if(records.begin(), records.end(), is_unselected), records.end());
+  };
+  erase_records(*layout.mutable_volumes(), selection.has_all_volumes(), selection.volume_names());
+  erase_records(*layout.mutable_credentials(), selection.has_all_credentials(), selection.credential_identities());
 }
 
 bool is_config_known(const proto::ShardConfig& config, const proto::PoolSnapshot& snapshot,

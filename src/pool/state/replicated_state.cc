@@ -279,16 +279,21 @@ proto::PoolLayout ReplicatedState::make_catalog(const proto::LayoutSelection& se
   if (get_header().has_previous_target()) *catalog.mutable_previous_target() = get_header().previous_target();
   if (get_header().has_registered_position())
     *catalog.mutable_registered_position() = get_header().registered_position();
-  if (selection.has_all_volumes()) {
+  if (selection.has_all_volumes() && !is_paged(selection)) {
     *catalog.mutable_volumes() = snapshot_.volumes();
   } else {
-    for (const VolumeId volume_id : select_volume_ids(name_index_, selection))
-      *catalog.add_volumes() = *find_volume(volume_id);
+    add_indexed_volumes(catalog, name_index_, selection,
+                        [this](VolumeId volume_id) -> const auto& { return *find_volume(volume_id); });
   }
   catalog.set_shard_count(snapshot_.shards_size());
   catalog.set_next_volume_id(get_header().next_volume_id());
   catalog.set_revocation_revision(snapshot_.revocation_revision());
-  if (selection.has_all_credentials()) *catalog.mutable_credentials() = snapshot_.credentials();
+  if (selection.has_all_credentials()) {
+    const auto& credentials = snapshot_.credentials();
+    auto next = std::ranges::upper_bound(credentials, selection.after_name(), {}, &proto::PoolCredential::identity);
+    for (PageBudget budget(selection); next != credentials.end() && !budget.is_spent(); ++next)
+      budget.add_record(*catalog.add_credentials() = *next);
+  }
   for (const std::string_view identity : select_identities(selection)) {
     if (const proto::PoolCredential* credential = find_credential(identity)) *catalog.add_credentials() = *credential;
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <ranges>
 #include <tuple>
 
 #include "base/test_hooks.h"
@@ -90,11 +91,13 @@ double compute_carried_fraction(const ReplicatedState& state, const TrafficLimit
 
 }  // namespace
 
-std::vector<std::string> list_narrow_volumes(const ReplicatedState& state, const DeviceIops& device_iops) {
+std::vector<std::string> list_narrow_volumes(const ReplicatedState& state, const DeviceIops& device_iops,
+                                             int first_index, int max_count) {
   const TrafficLimits limits = compute_traffic_limits(state, device_iops);
   const uint64_t pool_iops = state.get_target().iops();
   std::vector<std::string> names;
-  for (const proto::VolumeLayout& volume : state.get_snapshot().volumes()) {
+  for (const proto::VolumeLayout& volume :
+       state.get_snapshot().volumes() | std::views::drop(first_index) | std::views::take(max_count)) {
     const uint64_t iops = volume.max_iops() > 0 ? std::min(pool_iops, volume.max_iops()) : pool_iops;
     if (compute_carried_fraction(state, limits, volume) * static_cast<double>(pool_iops) <
         kMinCarriedFraction * static_cast<double>(iops))

@@ -2,6 +2,7 @@
 
 // Chooses the shards over which a volume is striped, as a pure function. See journal/volume-width.md.
 
+#include <climits>
 #include <map>
 #include <string>
 #include <vector>
@@ -24,7 +25,9 @@ std::vector<uint64_t> select_volume_shards(const ReplicatedState& state, const D
                                            std::vector<uint64_t> free_bytes);
 
 // Returns the names of the volumes that are much too narrow for the present target, by the first rule above. Omits
-// those that have too few stripes for a choice of their width, or a limit that they can reach.
-std::vector<std::string> list_narrow_volumes(const ReplicatedState& state, const DeviceIops& device_iops);
+// those that have too few stripes for a choice of their width, or a limit that they can reach. Examines `max_count`
+// volumes of the state, from `first_index` on.
+std::vector<std::string> list_narrow_volumes(const ReplicatedState& state, const DeviceIops& device_iops,
+                                             int first_index = 0, int max_count = INT_MAX);
 
 }  // namespace fedpool::pool

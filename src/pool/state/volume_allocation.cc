@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <climits>
 #include <numeric>
 
 #include "base/check.h"
@@ -30,7 +31,10 @@ uint64_t count_stripes(const proto::VolumeLayout& volume) {
 }
 
 uint32_t get_last_shard_index(const proto::VolumeLayout& volume) {
-  return list_shard_indices(*volume.segments().rbegin()).back();
+  const proto::VolumeSegment& segment = *volume.segments().rbegin();
+  if (!segment.shard_indices().empty()) return *segment.shard_indices().rbegin();
+  const size_t byte_index = segment.shard_bitmap().find_last_not_of('\0');
+  return byte_index * CHAR_BIT + std::bit_width(static_cast<uint8_t>(segment.shard_bitmap()[byte_index])) - 1;
 }
 
 uint64_t get_unused_stripe_bytes(const proto::VolumeLayout& volume) {

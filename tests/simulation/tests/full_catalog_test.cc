@@ -29,8 +29,6 @@ class FullCatalog : public testing::TestWithParam<Limit> {
     ASSERT_OK(cluster.run_task(admin.set_snapshot_hold(make_snapshot_name(0), true)));
     ASSERT_OK(cluster.run_task(admin.clone_volume(make_snapshot_name(2), "db", "clone")));
     GetParam() == Limit::kCatalogSize ? fill_catalog() : fill_servers();
-    ASSERT_THAT(cluster.run_task(admin.create_volume("db", "refused", kBlockBytes)),
-                has_error(StatusCode::kResourceExhausted, ""));
   }
 
   void fill_catalog() {
@@ -43,8 +41,8 @@ class FullCatalog : public testing::TestWithParam<Limit> {
 
   void fill_servers() {
     const auto use = GetParam() == Limit::kSpaceForSale ? store::MetadataUse::kGrowth : store::MetadataUse::kRepair;
-    // A voter compacts its log after the first round, which frees space.
-    for (int round = 0; round < 2; ++round) {
+    // A voter compacts its log after a round, which frees space.
+    for (int round = 0; round < 4; ++round) {
       for (SimulatedServer& server : cluster.get_servers()) {
         store::Store& store = server.get_instance()->get_store();
         store.reserve_metadata(fmt::format("filler/{}", round), store.get_metadata_free_bytes(use));
@@ -58,12 +56,23 @@ class FullCatalog : public testing::TestWithParam<Limit> {
   admin::AdminClient& admin = cluster.get_admin();
 };
 
-TEST_P(FullCatalog, AdmitsEveryCommandThatCreatesNothing) {
+TEST_P(FullCatalog, RefusesOnlyCreationsAndGrowth) {
+  const auto is_refused = has_error(StatusCode::kResourceExhausted, "");
+  const std::string long_name(50, 'x');
+  EXPECT_THAT(cluster.run_task(admin.create_volume("db", long_name, kBlockBytes)), is_refused);
+  proto::VolumeSettings settings;
+  settings.add_labels()->set_key(long_name);
+  settings.mutable_labels(0)->set_value(long_name);
+  EXPECT_THAT(cluster.run_task(admin.set_volume("db", "clone", settings)), is_refused);
+  EXPECT_THAT(cluster.run_task(admin.issue_credential("db", long_name)), is_refused);
+  EXPECT_THAT(cluster.run_task(admin.create_snapshots({make_snapshot_name(kSnapshotCount)}, false)), is_refused);
+
   SimulatedGateway& gateway = cluster.get_gateways().front();
   EXPECT_OK(cluster.run_task(gateway.write("db", "exclusive", 0, Buffer::copy_from(make_block(1)))));
   EXPECT_OK(cluster.run_task(admin.release_volume("db", "exclusive", "gateway-0")));
   EXPECT_OK(cluster.run_task(admin.release_volume("db", "exclusive", "gateway-0", /*is_cancelled=*/true)));
   EXPECT_OK(cluster.run_task(admin.release_volume("db", "exclusive", "absent-gateway")));
+  EXPECT_THAT(cluster.run_task(admin.release_volume("db", "exclusive", long_name)), is_refused);
 
   EXPECT_OK(cluster.write_block(pool_id, 0, make_block(2)));
   cluster.advance_time(30s);
@@ -81,19 +90,6 @@ TEST_P(FullCatalog, AdmitsEveryCommandThatCreatesNothing) {
   EXPECT_OK(cluster.run_task(admin.revoke_credential("db", "host")));
   EXPECT_OK(cluster.run_task(admin.delete_volume("db", "clone")));
   EXPECT_OK(cluster.run_task(admin.delete_pool("db", /*is_forced=*/true)));
-}
-
-TEST_P(FullCatalog, RefusesEachKindOfGrowth) {
-  const auto is_refused = has_error(StatusCode::kResourceExhausted, "");
-  const std::string long_name(50, 'x');
-  proto::VolumeSettings settings;
-  settings.add_labels()->set_key(long_name);
-  settings.mutable_labels(0)->set_value(long_name);
-  EXPECT_THAT(cluster.run_task(admin.set_volume("db", "clone", settings)), is_refused);
-  EXPECT_THAT(cluster.run_task(admin.issue_credential("db", long_name)), is_refused);
-  EXPECT_THAT(cluster.run_task(admin.create_snapshots({make_snapshot_name(kSnapshotCount)}, false)), is_refused);
-  EXPECT_OK(cluster.run_task(admin.release_volume("db", "exclusive", "first-" + long_name)));
-  EXPECT_THAT(cluster.run_task(admin.release_volume("db", "exclusive", "second-" + long_name)), is_refused);
 }
 
 INSTANTIATE_TEST_SUITE_P(Limits, FullCatalog,

@@ -26,4 +26,13 @@ inline Status create_filler_volumes(LoadedCluster& cluster, size_t volume_count,
       }));
 }
 
+inline Status set_capacity(LoadedCluster& cluster, uint64_t capacity_bytes) {
+  admin::TargetChange change;
+  change.set_capacity_bytes(capacity_bytes);
+  return cluster.run_task(cluster.get_admin().set_pool_target("db", change)).status();
+}
+
+// Those that managers have sent to members.
+inline uint64_t count_catalog_pages() { return test_hooks::get_coverage_counts()["pool.catalog_page"]; }
+
 }  // namespace fedpool::simulation

@@ -142,6 +142,15 @@ Task<std::set<Address>> locate_members(Runtime& runtime, rpc::Endpoint& endpoint
   co_return addresses;
 }
 
+// Without a quorum, the directory keeps the former addresses.
+Task<std::set<Address>> locate_moved_voters(membership::FleetClient& fleet, const proto::PoolStatus& status) {
+  const std::vector<proto::ServerRef> voters(status.voters().begin(), status.voters().end());
+  const std::vector<Address> located = co_await fleet.locate_servers(voters);
+  std::set<Address> addresses(located.begin(), located.end());
+  for (const proto::ServerRef& voter : voters) addresses.erase(voter.address());
+  co_return addresses;
+}
+
 Task<> fetch_from_members(Runtime& runtime, rpc::Endpoint& endpoint, std::set<Address> addresses,
                           proto::PoolStatus& status) {
   proto::GetPoolStatusRequest request;
@@ -210,13 +219,18 @@ Task<> inspect_pools_without_voters(Runtime& runtime, rpc::Endpoint& endpoint, d
                                     membership::FleetClient& fleet, std::span<proto::PoolStatus> statuses) {
   std::vector<proto::PoolStatus*> selected;
   for (proto::PoolStatus& status : statuses) {
-    if (has_only_silent_voters(status) && (status.members().empty() || !list_other_members(status).empty()))
-      selected.push_back(&status);
+    if (has_only_silent_voters(status)) selected.push_back(&status);
   }
   const auto inspect_pools = [&]() -> Task<bool> {
     co_await run_paced_queries(runtime, selected.size(), kMemberWindowSize, [&](size_t index) -> Task<> {
-      std::set<Address> addresses = co_await locate_members(runtime, endpoint, directory, fleet, *selected[index]);
-      co_await fetch_from_members(runtime, endpoint, std::move(addresses), *selected[index]);
+      proto::PoolStatus& status = *selected[index];
+      if (status.members().empty() || !list_other_members(status).empty()) {
+        std::set<Address> addresses = co_await locate_members(runtime, endpoint, directory, fleet, status);
+        co_await fetch_from_members(runtime, endpoint, std::move(addresses), status);
+      }
+      if (!has_only_silent_voters(status)) co_return;
+      std::set<Address> addresses = co_await locate_moved_voters(fleet, status);
+      if (!addresses.empty()) co_await fetch_from_members(runtime, endpoint, std::move(addresses), status);
     });
     co_return true;
   };

@@ -752,6 +752,20 @@ TEST_F(ThreeServers, ConfirmedVotersAtNewAddressesDoNotWaitForAReplacedDisk) {
   EXPECT_EQ(read_value(), 1);
 }
 
+TEST_F(ThreeServers, StatusAdvisesAConfirmationOfVotersAtNewAddresses) {
+  for (SimulatedServer* server : replicas_) server->crash(CrashKind::kPowerLoss);
+  for (const size_t index : {0, 1}) {
+    replicas_[index]->get_options().listen_address = replicas_[index]->get_name() + ":7001";
+    replicas_[index]->get_options().join_addresses = {replicas_[0]->get_options().listen_address};
+    start_server(*replicas_[index]);
+  }
+  cluster_.refresh_join_addresses();
+  cluster_.advance_time(20s);
+  const Result<proto::PoolStatus> status = cluster_.run_task(cluster_.get_admin().get_pool("db"));
+  ASSERT_OK(status.status());
+  EXPECT_THAT(status->reasons(), Contains(HasSubstr("server confirm")));
+}
+
 TEST_F(ThreeServers, ConfirmedReplicaServesWithoutALinkToAPeer) {
   replicas_[2]->crash();
   ASSERT_NO_FATAL_FAILURE(confirm_first_replica_without_links());

@@ -154,6 +154,11 @@ bool RollbackDetector::has_lost_host_record() const {
                              [](uint32_t checksum) { return checksum <= kLostRecordChecksum; });
 }
 
+void RollbackDetector::match_at_any_address() {
+  matches_any_address_ = true;
+  update_evidence();
+}
+
 bool RollbackDetector::has_untrusted_match() const {
   return (*memory_)[kVerdictIndex] == kUnknown && !evidence_.matched_incarnations().empty();
 }
@@ -271,7 +276,7 @@ void RollbackDetector::update_evidence() {
     if (std::cmp_less(index, history_.continued_count()) || (is_matched && verdict == kRecordTrusted) ||
         ((is_matched || !is_rolled_back) && verdict == kConfirmed)) {
       evidence_.add_continued_incarnations(history_.incarnations(index));
-    } else if (is_matched && (is_local || options_.trusts_host_record)) {
+    } else if (is_matched && (is_local || matches_any_address_)) {
       // The clone of a whole host has the record too, so a match at another address needs the operator's word.
       evidence_.add_matched_incarnations(history_.incarnations(index));
     }

@@ -18,7 +18,6 @@ class RollbackDetector {
     uint32_t host_id = 0;
     Incarnation incarnation{};
     std::shared_ptr<Device> host_record_device;  // May be null.
-    bool trusts_host_record = false;             // See ServerOptions.
   };
 
   // `store` must outlive this object, but complete no commit after it is destroyed.
@@ -30,6 +29,8 @@ class RollbackDetector {
   // Extends the evidence to every incarnation that has run on the disk since it was last found old, on the
   // operator's word. Fails with kFailedPrecondition if the disk is known to be old.
   Status confirm_disk();
+  // Reports a match with the host record also for the incarnations at other addresses.
+  void match_at_any_address();
   // Whether trust_host_record() would extend the evidence.
   [[nodiscard]] bool has_untrusted_match() const;
   // Extends the evidence to the incarnations that the disk continues according to the host record. Requires
@@ -76,6 +77,7 @@ class RollbackDetector {
   proto::DiskHistory history_;
   proto::HostRecord record_;
   proto::DiskEvidence evidence_;
+  bool matches_any_address_ = false;
   HostRecordWriter writer_;
   TaskScope history_commits_;
 };

@@ -99,8 +99,7 @@ class StorageServer final : public Server {
         runtime_, *store_,
         RollbackDetector::Options{
             options_.name, options_.device_path, options_.advertised_address, options_.host_id, incarnation_,
-            options_.open_host_record ? options_.open_host_record(store_->get_server_id()) : nullptr,
-            options_.trusts_host_record});
+            options_.open_host_record ? options_.open_host_record(store_->get_server_id()) : nullptr});
     co_await detector_->start();
     // A first start may have ended before this, so a disk is new until its server has run the control plane.
     const bool is_new_disk = store_->list_metadata("membership/").empty() && store_->list_metadata("market/").empty();
@@ -212,6 +211,8 @@ class StorageServer final : public Server {
                                                     .join_addresses = options_.join_addresses});
     FEDPOOL_RETURN_IF_ERROR(membership.status());
     membership_ = *std::move(membership);
+    // A manager of 0.5.0 would suspend a possible clone, and ignore its confirmation.
+    if (options_.trusts_host_record || !endpoint_->is_version_gate_open()) detector_->match_at_any_address();
     monitor_ = health::start_peer_monitor(runtime_, *endpoint_, *membership_,
                                           {.server = ref_, .incarnation = incarnation_, .is_disk_stalled = [this] {
                                              return shaper_->get_device_health().is_stalled;

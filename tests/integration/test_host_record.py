@@ -1,6 +1,8 @@
 """The host record: old disks across a reboot, clones, `--trust-host-record`, and hosts that cannot keep a record."""
 
+import re
 import shutil
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -150,6 +152,7 @@ def test_confirmed_reboot_at_a_new_address_serves_beside_stopped_standbys(fleet:
     pool = fleet.cli.get_pool("db")
     replica = pool["members"][0]
     assert len(pool["standbys"]) == 2  # Either may be the one that votes.
+    time.sleep(3)  # Every server stores that the version gate is open.
     fleet.cut_power(*pool["standbys"], replica)
     fleet.nodes[replica].port = fleet.allocate_port()
     fleet.start_processes(replica)
@@ -170,16 +173,31 @@ def test_disk_without_its_record_waits_for_an_absent_replica_or_a_confirmation(
     shutil.rmtree(fleet.nodes[rebooted_name].host.host_record_directory)
     fleet.start_processes(rebooted_name)
     assert MISSING_RECORD_MESSAGE in fleet.read_log(rebooted_name)
-    wait_until(lambda: "may be a clone" in str(fleet.cli.get_pool("db")["reasons"]), "the reason of the wait")
-    pool = fleet.cli.get_pool("db")
-    assert pool["state"] == "unavailable"
-    assert "server confirm" in str(pool["reasons"])
+    wait_until(
+        lambda: re.search("may be a clone.*server confirm", str(fleet.cli.get_pool("db")["reasons"])), "the advice"
+    )
+    assert fleet.cli.get_pool("db")["state"] == "unavailable"
     if is_confirmed:
         fleet.cli.run("server", "confirm", "--all")
         fleet.wait_for_healthy_pool("db", absent_name)
     else:
         fleet.start_processes(absent_name)
         fleet.wait_for_healthy_pool("db")
+    assert set(count_versions(handle)) == {1}
+
+
+def test_reboot_at_a_new_address_serves_among_servers_of_0_5_0(
+    fleet: Fleet, get_release_binary: Callable[[str], Path]
+) -> None:
+    binary, fleet.cli.binary = fleet.cli.binary, get_release_binary("0.5.0").resolve()
+    fleet.start_cluster(6)
+    handle = create_filled_volume(fleet)
+    rebooted_name, absent_name, _ = fleet.cli.get_pool("db")["members"]
+    write_until_recorded(fleet, handle, rebooted_name, 1)
+    fleet.cut_power(rebooted_name, absent_name)
+    fleet.nodes[rebooted_name].binary = binary
+    fleet.nodes[rebooted_name].port = fleet.allocate_port()
+    fleet.start_processes(rebooted_name)
     assert set(count_versions(handle)) == {1}
 
 

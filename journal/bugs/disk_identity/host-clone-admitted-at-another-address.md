@@ -6,7 +6,7 @@ address, while the original and a second replica were cut off. It acknowledged a
 **Cause.** A disk that matched its host record counted as rebooted at any address. That spared a real reboot at a new address the wait of 0.4.1.
 
 **Fix.** A server reports a match only for its incarnations at the present address, unless it runs with `--trust-host-record`. It is then a possible
-clone to every manager, also one of 0.5.0, and is admitted without an operator once the other replicas have stored its suspension. Otherwise the status
+clone to every manager, and is admitted without an operator once the other replicas have stored its suspension. Otherwise the status
 names `server confirm`, which now also states that no other copy of the disk will run. That ends the wait of every possible clone, also on another host or
 without its record:
 
@@ -21,9 +21,12 @@ lost their availability, all with that flag.
 **A wrong exception.** The first version also accepted the address of an earlier process in the same boot. A model-run tester showed that a clone
 which first starts with its original's `--advertise`, unseen by any peer, was then admitted at its own address.
 
+**In an upgrade.** The same tester showed that a manager of 0.5.0 suspended such a server for good, because it ignores the confirmation. A server
+whose disk has not stored the open version gate therefore reports its match as 0.5.0 does. A clone from that time is still admitted.
+
 **Cost.** After a reboot at a new address, a shard with an absent replica or without a manager waits for `server confirm`. That is wider than the proof in two cases:
 [all replicas run without a manager](new-address-without-manager.md), and [the absent voter is a standby in the same rack](voteless-standby-blocks-new-address.md).
-The simulator excuses neither. A confirmation of a real clone can now lose writes, as that of a restored disk could before. A manager of 0.5.0 ignores the confirmation after a suspension.
+The simulator excuses neither. A confirmation of a real clone can now lose writes, as that of a restored disk could before.
 
 **Left.** The clone at its original's address, and a restore under `--trust-host-record`. Both have the bytes, the address and the peers of a reboot
 that must serve: see the proofs for [the clone](disk-copy-at-same-address.md#what-no-protocol-can-prevent) and for

@@ -29,6 +29,7 @@ Synchronizer::Synchronizer(Runtime& runtime, rpc::Endpoint& endpoint, FleetView&
 void Synchronizer::compare_header(const proto::GossipState& peer) {
   const proto::ServerRef& server = peer.sender().server();
   silent_period_count_ = 0;
+  has_received_datagram_ = true;
   if (cluster_sync_.is_empty() && view_.get_cluster().is_behind(peer)) {
     cluster_sync_.spawn(sync_cluster_state(server.address()));
   }
@@ -143,6 +144,9 @@ Task<> Synchronizer::sync_racks(Address address, Scope scope) {
 Task<Result<SyncMembershipRequest::Response>> Synchronizer::handle_sync(SyncMembershipRequest request) {
   if (get_server_id(request.state().sender()) == view_.get_own_id())
     co_return absl::FailedPreconditionError("the join address is another name for this server");
+  // See sync_without_datagrams(). A member may also call the new server.
+  if (!has_received_datagram_ && view_.get_cluster().get_record().cluster_id() == 0)
+    co_return absl::FailedPreconditionError("the server has no cluster, and has received no datagram");
   FEDPOOL_CO_RETURN_IF_ERROR(view_.merge_state(request.state(), FleetView::Rotation::kKeepSample));
   SyncMembershipRequest::Response response;
   *response.mutable_state() = make_state(request.scope());

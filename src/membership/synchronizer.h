@@ -42,6 +42,7 @@ class Synchronizer {
   std::optional<TimePoint> mismatch_start_;
   Duration rack_sync_interval_;
   uint64_t silent_period_count_ = 0;  // Since the last datagram.
+  bool has_received_datagram_ = false;
   rpc::Registration registration_;
   // Each runs at most one task, which includes the pause after its call.
   TaskScope cluster_sync_;

@@ -15,4 +15,5 @@
   because a restart erases it. A new version of the record would fail a resent write of the only guest.
 - **What remains:** While the connection is open, another gateway writes the block. If the block was never written, it suffices that another
   writer registers in its shard, or zeroes unwritten blocks there. The gateway cannot tell whether that preceded the close. The same holds for a shard that was down during the handshake.
+  A reader on a gateway of 0.5.0 can count as such a writer, and a block that a settlement stores again after a server's restart counts as written.
 - **Tests:** `test_write_of_a_closed_socket_follows_an_earlier_writer`, `test_write_of_a_closed_socket_yields_only_to_a_change_in_a_later_epoch`.

@@ -194,6 +194,22 @@ TEST(NewServerWithoutDatagrams, DoesNotJoin) {
   EXPECT_EQ(added.get_instance()->get_membership().get_cluster_record().cluster_id(), 0);
 }
 
+// The only member receives no datagram either, so it calls its join address.
+TEST(NewServerWithoutDatagrams, DoesNotJoinAMemberThatCallsIt) {
+  LoadedCluster cluster({.rack_count = 1, .servers_per_rack = 1});
+  SimulatedServer& member = cluster.get_servers().front();
+  member.crash();
+  SimulatedServer& added = cluster.add_server("added");
+  member.get_options().join_addresses = {added.get_options().listen_address};
+  cluster.get_network().isolate({&added.get_process()});
+  member.start();
+  cluster.advance_time(5s);
+  for (auto& [address, binding] : cluster.get_network().get_datagram_bindings()) binding.socket = nullptr;
+  cluster.get_network().heal_all();
+  cluster.advance_time(1min);
+  EXPECT_EQ(added.get_instance()->get_membership().get_cluster_record().cluster_id(), 0);
+}
+
 // The parameter says whether the planted bug is enabled.
 class OldDiskWithoutAManager : public testing::TestWithParam<bool> {};
 

@@ -198,7 +198,8 @@ def test_history_with_snapshots(binary: Path, tmp_path: Path, part_index: int) -
 
 
 @requires_root
-@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEED_COUNT))
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + max(1, SEED_COUNT)))
 def test_history_on_full_and_busy_disks(binary: Path, tmp_path: Path, seed: int) -> None:
     """Only such disks pack journal records into data blocks, defragment, and serve reads from a cache."""
     scenario = make_scenario(seed, 4, [3], FULL_POOL_MIB)

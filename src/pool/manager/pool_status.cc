@@ -100,7 +100,7 @@ struct Problem {
     } else if (moving_count > 0) {
       text = "; the repair is in progress";
     } else if (!silent_servers.empty() && unreadable_count < shard_count) {
-      text = "; the repair starts after the grace period";
+      text = "; the repair waits for the grace period or for its turn";
     }
     if (unreadable_count == 0) return text;
     return fmt::format("{}; the repair of {} cannot end without a read quorum", text,

@@ -44,3 +44,21 @@ trim of a whole volume, on sold-out disks of 64 MiB and 500 GiB, did not reprodu
 
 At about f8f50481, seed 5044 of `--focus clones` had a read that waited 12 s for a stalled disk, and in seed 5033 of `--focus guests` the
 pool no longer fitted its servers. Seed 1091 of `--focus lost_voters` failed with `ENOSPC` at about e86ca115.
+
+## After the speed changes of 0.6.0
+
+New seeds of all focuses, from 1300000000, on the test build: 4 of 44,800 failed, and none lost data or gave a wrong answer.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| f2499a03 | 20,300 | 2 |
+| 7eb9dfba | 7,350 | 0 |
+| bcdf90ad | 10,750 | 2 |
+| c0cb32dd | 6,400 | 0 |
+
+| Seed | Focus | Commit | Result |
+|---|---|---|---|
+| 1300019494 | `clones` | f2499a03 | [A flattening that waited for a backoff](bugs/group_rebuild/flatten-waits-for-cleanup-backoff.md) |
+| 1300015051 | `full_disks` | f2499a03 | **Open.** Two synchronizations fail for good with 260 KiB retained, as with the [known causes](reserved-space.md#failed-rewrites-accumulate). |
+| 1300036828 | Default | bcdf90ad | A permitted wait, which the checker does not allow. A clock jump times out a write of the host record, and the server stops before its next one. With the other copy erased, the shard needs `server confirm` despite `--trust-host-record`. |
+| 1300031914 | `clones` | bcdf90ad | **Undiagnosed.** On three servers, a shard gets no more snapshot space, and the pool stays degraded. |

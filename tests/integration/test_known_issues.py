@@ -1,6 +1,7 @@
 """Known issues of README.md. Each test is an expected failure, and fails once its issue is fixed."""
 
 import mmap
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from harness.blocks import make_block, write_blocks
+from harness.blocks import make_block, read_blocks, write_blocks
 from harness.fleet import Fleet
 from harness.pools import wait_for_pool_state
 from harness.waiting import wait_until
@@ -69,3 +70,32 @@ def test_repair_ends_although_an_unsettled_block_is_corrupt(loopback_fleet: Flee
     except TimeoutError:
         # Not strict: on a busy machine, the gateway settles the write before it is killed.
         pytest.xfail("a known issue in README.md")
+
+
+def test_one_confirmation_admits_a_suspended_member_that_restarts_without_a_manager(fleet: Fleet) -> None:
+    fleet.start_cluster(5)
+    assert write_blocks(fleet.connect_volume(fleet.create_volume("db", "1MiB", iops=100)), 1, [0]) == {0: 1}
+    pool = fleet.cli.get_pool("db")
+    moved, absent, *_ = [name for name in pool["members"] if name != pool["manager"]]
+    non_member = min(set(fleet.list_server_names()) - set(pool["members"]))
+    time.sleep(3)  # For the host records.
+    fleet.cut_power(moved)
+    fleet.nodes[moved].port = fleet.allocate_port()
+    fleet.pause_processes(absent)
+    fleet.start_processes(moved)
+    time.sleep(5)  # The manager suspends the possible clone.
+    fleet.cut_power(*fleet.nodes)
+    running_names = sorted(set(fleet.list_server_names()) - {absent, non_member})
+    fleet.set_join_addresses(*running_names)
+    fleet.start_processes(*running_names, "gateway")
+    time.sleep(8)
+
+    def confirm_and_read() -> object:
+        fleet.cli.run("server", "confirm", "--all")
+        return read_blocks(fleet.connect_volume("db/disk"), [0])[0]
+
+    # Not strict: a manager that has suspended no member before the power loss needs only one confirmation.
+    if confirm_and_read() == "EIO":
+        assert confirm_and_read() == 1
+        pytest.xfail("a known issue in README.md")
+    assert read_blocks(fleet.connect_volume("db/disk"), [0]) == {0: 1}

@@ -52,11 +52,14 @@ function(add_planted_bug_test focus violation)
                                 --find-planted-bugs ${ARGN})
 endfunction()
 
+# See journal/bugs/disk_identity/voting-standby-prolongs-wait-for-clone.md.
+set(expected_failures --expected-failure 4 "liveness: unreadable with a majority: manager: members server-8/rack-3=absent")
+
 # These tests run one seed per core at a time. A sanitized seed takes about ten times as long.
 if(FEDPOOL_SANITIZERS)
-  add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 200)
+  add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 200 ${expected_failures})
 else()
-  add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 2000)
+  add_test(NAME seeded_simulation COMMAND fedpool_simulate --seed-count 2000 ${expected_failures})
   foreach(focus small_groups small_metadata contention identities lost_voters former_voters large_fleet skew
                 two_copies stale_layouts slow_takeovers damaged_blocks removals silence_in_moves single_failures
                 slow_repairs lost_blocks failed_writes many_gateways large_volumes absent_racks lost_racks

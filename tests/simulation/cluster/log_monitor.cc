@@ -20,6 +20,8 @@ void LogMonitor::attach_server(SimulatedServer& server) {
 
 void LogMonitor::permit_rebuild(consensus::GroupId group_id) {
   std::set<ServerId>& unknown_voter_ids = unknown_voters_by_recovered_group_[group_id];
+  // A voter that an earlier recovery did not know may have returned since.
+  unknown_voter_ids.clear();
   if (!logs_.contains(group_id)) return;
   for (const proto::ServerRef& voter : consensus::list_voters(get_committed_config(group_id))) {
     // No search can ask a server of which no running one has a record. Each running server has its own.

@@ -95,7 +95,7 @@ class ReachableFleet {
     });
   }
 
-  // Whether a member has rebooted at a new address, and a host at its former one would be a majority of the replicas
+  // Whether a replica has rebooted at a new address, and a host at its former one would be a majority of the replicas
   // with the absent ones.
   [[nodiscard]] bool may_hide_original(const proto::ShardConfig& config) const {
     const auto configs = context_.control_plane.list_unconverged_configs(config);
@@ -104,11 +104,16 @@ class ReachableFleet {
           find_running_server(moved->server())->get_instance()->get_ref().address() == moved->server().address()) {
         return false;
       }
-      const auto is_hidden = [&](const proto::ShardMember& member) {
-        return member.server().server_id() == moved->server().server_id() || get_presence(member) == Presence::kAbsent;
+      const auto is_moved = [&](const proto::ShardMember& member) {
+        return member.server().server_id() == moved->server().server_id();
       };
-      return std::ranges::any_of(
-          configs, [&](const auto* earlier) { return is_majority(earlier->get_config().replicas(), is_hidden); });
+      const auto is_hidden = [&](const proto::ShardMember& member) {
+        return is_moved(member) || get_presence(member) == Presence::kAbsent;
+      };
+      return std::ranges::any_of(configs, [&](const auto* earlier) {
+        const auto& replicas = earlier->get_config().replicas();
+        return std::ranges::any_of(replicas, is_moved) && is_majority(replicas, is_hidden);
+      });
     });
   }
 

@@ -669,6 +669,18 @@ TEST_F(ThreeServers, VoterOnAnotherHostCommitsOnlyOnceConfirmed) {
   EXPECT_EQ(read_value(), 1);
   EXPECT_TRUE(replicas_[1]->find_group(consensus::GroupId{to_number(pool_id_)})->is_leader() ||
               moved.find_group(consensus::GroupId{to_number(pool_id_)})->is_leader());
+  start_server(*replicas_[2]);
+  EXPECT_TRUE(has_manager_after(10s));
+}
+
+TEST_F(ThreeServers, VoterOnAnotherHostNeedsNoConfirmationOnceTheAbsentVoterReturns) {
+  replicas_[2]->crash();
+  replicas_[0]->crash();
+  cluster_.advance_time(10s);
+  start_clone(*replicas_[0]);
+  EXPECT_FALSE(has_manager_after(30s));
+  start_server(*replicas_[2]);
+  EXPECT_TRUE(has_manager_after(10s));
 }
 
 TEST_F(ThreeServers, ManagerThatCannotCommitStepsDownAndTheStatusAdvisesAConfirmation) {

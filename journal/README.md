@@ -99,6 +99,11 @@ Read these first:
 | | [request-path](request-path.md) | The gateway's request path, and each step by itself |
 | | [server-path](server-path.md) | Where a server's time goes, and why it has one thread |
 | | [threads-per-volume](threads-per-volume.md) | I/O threads for small requests; polling within half of a host's processors |
+| | [threads-per-pool](threads-per-pool.md) | A gateway's waits for a processor |
+| | [host-record-group-sync](host-record-group-sync.md) | One flush for the host records of all servers of a host |
+| | [config-pacing](config-pacing.md) | Spreading the configs that follow the failure or return of a rack |
+| | [full-disk-lateness](full-disk-lateness.md), [full-disk-overload](full-disk-overload.md) | Full disks before and after a rack failure |
+| | [cold-wake-ups](cold-wake-ups.md) | Synchronized commits, huge pages for the code, and the result on 1,000 servers |
 | | [tls-records](tls-records.md) | One record layer for all TLS streams |
 | | [event-loop](event-loop.md) | The event loop and peer links |
 | | [data-path-speed](data-path-speed.md) | The roofline, and each optimization by itself |

@@ -32,3 +32,30 @@ the chosen build scored 0.68 and 0.87.** Without steal it scored 0.9975 and 0.99
 ## Costs
 
 In a fleet of over 200 servers, `pool slo` shows a window up to 7 s later. The program's file is 2.8 MB larger. A kernel without huge pages for files ignores the advice.
+
+## Before and after, with the unchanged acceptance runner
+
+Three runs of c0cb32dd alternated with 4814256d (0.5.0); [the figures](../docs/figures.md#real-processes) have the table. `full_disk_repair` rose from 0.58-0.64 to 0.984-0.996, with 0.00% to 0.02% late requests before the failure.
+**`thousand_servers` missed its 0.95 and 45 s in two runs of three:** 0.878 at 1.0% steal, 0.974 at 0.1%, and 0.812 at 8.7%. 0.5.0 scored 0.20, 0.14 and 0.00.
+
+The run without steal is worse than the two above. Those were on another host, with the instrumented runner, and before the fixes that landed in between. One of these gives each server a thread that wakes once a second to read
+its secret file. We did not measure which difference matters.
+
+| Step, in the order of the changes | `thousand_servers`, three runs unless marked |
+|---|---|
+| 0.5.0 | 0.20, 0.14, 0.00 |
+| Grouped host records and the scrub's pacing (e58faa78; runs of 35 s) | 0.73, 0.65, 0.55. With the records on tmpfs: 0.34, 0.79, 0.63. |
+| Cheaper moves, a gateway thread per pool and paced configs (493482aa) | 0.86, 0.95, 0.97 |
+| Fewer attempts to reach dead servers, fewer watermarks, the heap in huge pages (cec536c4) | 0.84, 0.98, 0.94 |
+| Averaged contention, spread auctions, no burst of gossip (f2499a03) | 0.93, 0.97, 0.96 |
+| This entry's changes | 0.9975 and 0.9985 without steal; 0.68 and 0.87 with it |
+
+The moves' two changes were measured only in this combination. One lets a follower's reply travel in the response to the append, and learn of the commit with the next entry (13a992f3). The other omits the seals for an
+absent member unless another owner has interrupted, and lets equal replicas report digests to the manager instead of calling each other (9980684a).
+
+## What stands in the way
+
+- **The host is 85% busy before the failure.** A request takes 457 µs in servers, 217 in the gateway and 72 in the load generator. That is 1.6 to 2.0 times the floor of 378 to 472 µs, which was measured on another host; the aim is 1.5.
+  About 58% of the time is the kernel's, and no function of ours has 3%.
+- **The repair takes 2 to 3 more cores for 25 s,** of the 5 that are idle. Its profile is flat: the managers' passes, Raft, 1,000 handshakes and 2,000 refused connections a second, and bids each take 5% to 10% of it.
+- So a neighbour that takes one or two cores saturates the host, and the status then reports each missed p99 for 30 s.

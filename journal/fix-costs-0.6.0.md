@@ -25,3 +25,23 @@ An earlier comparison by the same method had found a cost at d20d6661:
 A profile gave 3.5 points of the first row to the tracking of a guest's writes, whose allocation and scan f8f50481 has removed. The
 rest is unexplained. 0.5.0 itself differs by 11% between the two comparisons, while the later commits do not, so the second
 comparison does not show that the cost is gone.
+
+## All jobs
+
+All 34 jobs ran at c7dbf420 and 0.5.0 in turn, five times for 2 s each, with 0% to 1% steal. The geometric mean of the medians' ratios is 0.97. Ten jobs lost over 5%, and five gained over 5%.
+
+| Job | 0.5.0 | c7dbf420 | Ratio |
+|---|---|---|---|
+| `read-4-volumes` | 463 (291-503) | 368 (316-490) | 0.79 |
+| `write-4-volumes-vhost` | 210 (148-243) | 167 (149-196) | 0.80 |
+| `write-qd1-vhost` | 8.6 (7.3-9.5) | 7.5 (6.7-8.8) | 0.87 |
+| `write-20-servers` | 95 (71-107) | 84 (69-95) | 0.88 |
+| `write-qemu` | 33 (28-50) | 30 (28-39) | 0.89 |
+| `read-1-volume` | 159 (137-187) | 144 (139-214) | 0.90 |
+| `read-20-servers-vhost` | 122 (92-152) | 110 (93-159) | 0.90 |
+| `write-1m-vhost` | 1.40 (1.23-1.56) | 1.30 (1.29-1.55) | 0.92 |
+| `write-1-volume` | 98 (71-103) | 92 (89-144) | 0.94 |
+| `zero` | 77 (68-89) | 73 (65-88) | 0.94 |
+
+One build varied by up to 1.8 times between its runs, and each of these medians lies within the range of 0.5.0. **So the limit of 5% per job is not shown.** The jobs with several busy threads lean
+one way, which suggests a real loss of a few percent. The new build always ran first. Deciding it needs about 20 repeats per job, in both orders.

@@ -40,6 +40,9 @@ Two failures are waits and reports that the guarantees allow, but the checker do
 `full_disks` still fails 2 of 1,500 seeds, for the [known causes](reserved-space.md#failed-rewrites-accumulate). Seven directed variants of a failed
 trim of a whole volume, on sold-out disks of 64 MiB and 500 GiB, did not reproduce them.
 
+The development of 0.5.0 ran 128,550 seeds over eleven builds, with 23 failures. Nineteen were attributed to bugs that are since fixed, two stayed open, and two were waits or reports that the guarantees allow.
+Its release had one failure in 9,100 seeds, and df39782 two shards that never converged in 1,500 seeds of `full_disks`.
+
 ## Undiagnosed seeds of 0.6.0
 
 At about f8f50481, seed 5044 of `--focus clones` had a read that waited 12 s for a stalled disk, and in seed 5033 of `--focus guests` the

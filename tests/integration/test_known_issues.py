@@ -1,5 +1,6 @@
 """Known issues of README.md. Each test is an expected failure, and fails once its issue is fixed."""
 
+import itertools
 import mmap
 import time
 from collections.abc import Iterator
@@ -9,7 +10,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from harness.blocks import make_block, read_blocks, write_blocks
+from harness.blocks import fill_range, make_block, read_blocks, write_blocks
 from harness.fleet import Fleet
 from harness.pools import wait_for_pool_state
 from harness.waiting import wait_until
@@ -99,3 +100,35 @@ def test_one_confirmation_admits_a_suspended_member_that_restarts_without_a_mana
         assert confirm_and_read() == 1
         pytest.xfail("a known issue in README.md")
     assert read_blocks(fleet.connect_volume("db/disk"), [0]) == {0: 1}
+
+
+def test_replaced_disk_restores_every_pool_beside_growing_snapshots(fleet: Fleet) -> None:
+    fleet.start_cluster(3, capacity="256MiB")
+    handle = fleet.connect_volume(fleet.create_volume("db", "64MiB", iops=20))
+    fill_range(handle, 1)
+    fleet.cli.run("snapshot", "create", "db/disk@base")
+    for pool_index in itertools.count():
+        sizes_mib = (64, 32, 16, 8, 4, 2, 1)
+        command = ["pool", "create", f"other-{pool_index}", "--iops=10", "--p99=5s"]
+        if all(fleet.cli.run_unchecked(*command, f"--capacity={size}MiB").returncode != 0 for size in sizes_mib):
+            break
+    for name, pool in fleet.cli.list_pools().items():
+        if name != "db":
+            fleet.cli.run("volume", "create", f"{name}/disk", f"--size={pool['target']['capacity_bytes']}")
+            fill_range(fleet.connect_volume(f"{name}/disk"), 1)
+    fill_range(handle, 2, end=48 << 20)
+    time.sleep(5)  # The manager asks for more snapshot space.
+    fleet.kill_processes("r2s0")
+    fleet.destroy_disks("r2s0")
+    fleet.start_processes("r2s0")
+    time.sleep(10)  # The managers notice the new disk.
+
+    def has_all_copies() -> bool:
+        reasons = [reason for pool in fleet.cli.list_pools().values() for reason in pool["reasons"]]
+        return not any("of 3 copies" in reason for reason in reasons)
+
+    try:
+        wait_until(has_all_copies, "three copies in every pool", timeout_s=30)
+    except TimeoutError:
+        # Not strict: the other pools' repairs can reach the new disk first.
+        pytest.xfail("a known issue in README.md")

@@ -43,5 +43,15 @@ All 34 jobs ran at c7dbf420 and 0.5.0 in turn, five times for 2 s each, with 0% 
 | `write-1-volume` | 98 (71-103) | 92 (89-144) | 0.94 |
 | `zero` | 77 (68-89) | 73 (65-88) | 0.94 |
 
-One build varied by up to 1.8 times between its runs, and each of these medians lies within the range of 0.5.0. **So the limit of 5% per job is not shown.** The jobs with several busy threads lean
-one way, which suggests a real loss of a few percent. The new build always ran first. Deciding it needs about 20 repeats per job, in both orders.
+One build varied by up to 1.8 times between its runs, and each of these medians lies within the range of 0.5.0.
+Five of those jobs were therefore repeated in 24 pairs of 1 s, in both orders, on a host without steal. Cells are means.
+
+| Job | 0.5.0 | dffad535 | Change, with its standard error |
+|---|---|---|---|
+| `read-1-volume` | 192.1 | 188.1 | -2.0% ± 2.2 |
+| `read-4-volumes` | 408.6 | 406.4 | -0.6% ± 1.2 |
+| `write-1-volume` | 121.5 | 113.8 | -6.2% ± 1.8 |
+| `write-4-volumes-vhost` | 182.7 | 172.1 | -5.7% ± 2.1 |
+| `write-qd1-vhost` | 8.4 | 8.1 | -4.1% ± 1.7 |
+
+**Reads have lost nothing measurable, but deep queues of writes about 6%, which exceeds the limits of 5% per job and of 3% for the last-writer record.** The cause has not been profiled.

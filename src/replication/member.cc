@@ -181,8 +181,11 @@ void Member::install_config(std::shared_ptr<const ShardQuorum> quorum, State sta
   if (!is_active()) unreadable_range_.reset();
   status_.block_digest = status_.seal_digest = 0;
   const bool can_compare = is_active() && running_writes_.empty();
-  awaits_comparison_ = can_compare && is_comparing_replicas(config) && !is_standby() && is_comparable(*this);
-  if (awaits_comparison_ || (can_compare && is_comparing(config))) compute_digests(*this, status_);
+  if (can_compare && is_comparing(config)) compute_digests(*this, status_);
+  config_write_count_ = write_count_;
+  const bool is_candidate = can_compare && is_comparing_replicas(config) && !is_standby() && is_current();
+  comparison_state_ = is_candidate ? ComparisonState::kUndecided : ComparisonState::kNone;
+  if (is_candidate) try_join_comparison();
   released_.notify_all();
   notify_change();
 }
@@ -239,7 +242,20 @@ void Member::mark_recovered() {
 }
 
 void Member::cancel_comparison() {
-  if (std::exchange(awaits_comparison_, false)) wake_waiters();
+  if (std::exchange(comparison_state_, ComparisonState::kNone) != ComparisonState::kNone) wake_waiters();
+}
+
+bool Member::try_join_comparison() {
+  if (write_count_ != config_write_count_ || !is_comparable(*this)) return false;
+  compute_digests(*this, status_);
+  comparison_state_ = ComparisonState::kPending;
+  return true;
+}
+
+void Member::decide_comparison() {
+  if (comparison_state_ != ComparisonState::kUndecided) return;
+  if (try_join_comparison()) return notify_change();
+  comparison_state_ = ComparisonState::kNone;
 }
 
 void Member::report_hidden_blocks(VolumeId volume_id, BlockRange blocks) {

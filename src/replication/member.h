@@ -95,6 +95,13 @@ class Member {
     kReadOnly,     // As kResumed, but without a bound on its earlier epochs. It recovers only after another resumption.
   };
 
+  // Under a config with is_comparing_replicas().
+  enum class ComparisonState : uint8_t {
+    kNone,       // The replica synchronizes.
+    kUndecided,  // It cannot be compared yet, perhaps only for lack of a watermark.
+    kPending,    // It reports digests, and postpones its synchronization.
+  };
+
   Member(MemberContext& context, PoolId pool_id, GrantId grant_id);
 
   [[nodiscard]] MemberContext& get_context() const { return context_; }
@@ -177,8 +184,9 @@ class Member {
   void mark_synced();
   // Whether the convergence of the present config needs that of this replica, and no process can have reported it.
   [[nodiscard]] bool is_convergence_excluded() const;
-  // Whether the replica postpones its synchronization, because of is_comparing_replicas().
-  [[nodiscard]] bool awaits_comparison() const { return awaits_comparison_; }
+  [[nodiscard]] ComparisonState get_comparison_state() const { return comparison_state_; }
+  // Ends kUndecided. The replica takes part only with the blocks that it had when it received the config.
+  void decide_comparison();
   void cancel_comparison();
   // Keeps the first range until the next config or mark_synced().
   void report_hidden_blocks(VolumeId volume_id, BlockRange blocks);
@@ -266,6 +274,7 @@ class Member {
   // With kAdmitted, the member becomes inactive unless it may act under the config.
   void install_config(std::shared_ptr<const ShardQuorum> quorum, State state);
   [[nodiscard]] bool is_verified_since_rejoin() const;
+  bool try_join_comparison();
   void wake_waiters();
   void notify_listener();
 
@@ -279,7 +288,7 @@ class Member {
   // Copied from the config, because every request needs them and the config is rarely in the processor's cache.
   bool is_standby_ = false;
   bool is_in_other_rack_ = false;
-  bool awaits_comparison_ = false;
+  ComparisonState comparison_state_ = ComparisonState::kNone;
   uint64_t config_number_ = 0;
   uint64_t inherited_epoch_ = context_.fences ? context_.fences->get_epoch(grant_id_) : 0;
   uint64_t min_epoch_ = inherited_epoch_;
@@ -300,6 +309,7 @@ class Member {
   SlotCounter slot_counter_{context_.runtime, context_.endpoint, context_.store, grant_id_,
                             [this] { notify_listener(); }};
   uint64_t write_count_ = 0;
+  uint64_t config_write_count_ = 0;  // When the member received its config.
   IntrusiveList<RunningWrite> running_writes_;
   Condition write_completed_;
   uint64_t change_count_ = 0;

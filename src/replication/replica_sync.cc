@@ -18,6 +18,8 @@ constexpr Duration kMinRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 1s;
 // A manager that has not ended its comparison by then may have lost its quorum.
 constexpr Duration kComparisonTimeout = 15s;
+// A gateway sends its watermark as soon as it learns of a new config.
+constexpr Duration kWatermarkTimeout = 10ms;
 
 // How far a replica has verified its blocks in one move.
 struct VerificationProgress {
@@ -150,7 +152,13 @@ Task<> sync_under_config(Member& member, uint64_t config_number, VerificationPro
   Runtime& runtime = member.get_context().runtime;
   const TimePoint deadline = runtime.get_time() + kComparisonTimeout;
   if (is_comparing(member.get_config()) && !member.is_unverified()) co_await sleep_until(runtime, deadline);
-  while (member.awaits_comparison() && co_await member.get_change_condition().wait_until(deadline)) {
+  if (member.get_comparison_state() == Member::ComparisonState::kUndecided) {
+    co_await sleep_for(runtime, member.get_context().endpoint.get_round_trip().extend_delay(kWatermarkTimeout,
+                                                                                            rpc::kHedgeRoundTripCount));
+    member.decide_comparison();
+  }
+  while (member.get_comparison_state() == Member::ComparisonState::kPending &&
+         co_await member.get_change_condition().wait_until(deadline)) {
   }
   for (Duration delay = kMinRetryDelay; member.has_config(config_number); delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Status status = co_await SyncPass(member).run_pass(progress);

@@ -80,6 +80,14 @@ TEST_F(ConfigChange, EqualReplicasReportDigestsAndSynchronizeOnlyWithoutAManager
   EXPECT_EQ(count_synced_replicas(), 3);
 }
 
+TEST_F(ConfigChange, ReplicaWaitsForTheWatermarkOfACommittedWrite) {
+  ASSERT_OK(write_blocks(*gateway, 0, 2));
+  simulation.advance_time(5ms);
+  start_comparison();
+  for (const size_t index : {0, 1, 2}) EXPECT_NE(servers[index].get_status().seal_digest, 0);
+  EXPECT_EQ(count_synced_replicas(), 0);
+}
+
 TEST_F(ConfigChange, ReplicaWithAnUncommittedWriteMakesAllSynchronize) {
   cut_links(*gateway, {0, 1, 3});
   start_write(*gateway, 0, 2);

@@ -25,6 +25,10 @@ void WriteBackCache::set_state(Entry& entry, State state) {
   ++counts_[state];
 }
 
+void WriteBackCache::move_entries(State source, State destination) {
+  while (counts_[source] > 0) set_state(queues_[source].front(), destination);
+}
+
 void WriteBackCache::release_home(Entry& entry, std::vector<BlockRun>& freed_runs) {
   if (entry.owns_home()) freed_runs.push_back({entry.home, 1});
   if (entry.state == kAwaitingHome) entries_by_awaited_home_.erase(entry.home);
@@ -242,10 +246,11 @@ WriteBackCache::WriteBack WriteBackCache::start_write_back(Eviction eviction, ui
   return write_back;
 }
 
-void WriteBackCache::finish_write_back(const WriteBack& write_back) {
+void WriteBackCache::finish_write_back(const WriteBack& write_back, Device::Durability durability) {
+  const State state = durability == Device::Durability::kOnCompletion ? kAtHome : kUnsynced;
   for (uint64_t block_index = write_back.blocks.begin; block_index < write_back.blocks.end; ++block_index) {
     Entry& entry = entries_.at({write_back.object_id, block_index});
-    set_state(entry, entry.state == kWritingBack ? kAtHome : kIdle);
+    set_state(entry, entry.state == kWritingBack ? state : kIdle);
   }
 }
 
@@ -268,7 +273,7 @@ void WriteBackCache::take_relocations(absl::FunctionRef<bool(WriteRecord&)> comm
 }
 
 void WriteBackCache::drop_entries(std::vector<BlockRun>& freed_runs) {
-  for (size_t entry_count = 0; const State state : {kIdle, kMoving, kAtHome}) {
+  for (size_t entry_count = 0; const State state : {kIdle, kMoving, kUnsynced, kSyncing, kAtHome}) {
     while (counts_[state] > 0 && entry_count++ < kMaxDroppedEntries) drop_entry(queues_[state].front(), freed_runs);
   }
 }

@@ -15,8 +15,9 @@ namespace fedpool::store {
 //
 // A write to the log is an ordinary commit. The cache then keeps a copy of its data, and reserves its home: a vacant
 // block of its cell, or the block that it replaced, once that is freed. Further overwrites and reads hit the cache. The
-// least recently written data is written to its home, and a relocation record frees its blocks in the log. The cache
-// holds nothing that is not durable, so dropping an entry only costs contiguity. A clean entry only serves reads.
+// least recently written data is written to its home. After a sync, a relocation record frees its blocks in the log.
+// The cache holds nothing that is not durable, so dropping an entry only costs contiguity. A clean entry only serves
+// reads.
 class WriteBackCache {
  public:
   struct WriteBack {
@@ -68,8 +69,11 @@ class WriteBackCache {
   bool prepare_write_back(Eviction eviction, uint64_t reusable_number, std::vector<BlockRun>& freed_runs);
   // Call directly after prepare_write_back() has returned true for the same arguments.
   WriteBack start_write_back(Eviction eviction, uint64_t reusable_number, size_t max_blocks);
-  void finish_write_back(const WriteBack& write_back);
-  // Offers a relocation record for the finished write-backs. If `commit_record` returns true, the record owns the home,
+  void finish_write_back(const WriteBack& write_back, Device::Durability durability);
+  // Enclose a sync of the device, which covers the write-backs that have finished before it starts. One runs at a time.
+  void start_sync() { move_entries(kUnsynced, kSyncing); }
+  void finish_sync() { move_entries(kSyncing, kAtHome); }
+  // Offers a relocation record for the synced write-backs. If `commit_record` returns true, the record owns the home,
   // and must be applied before any other change of its blocks. Otherwise the blocks stay cached.
   void take_relocations(absl::FunctionRef<bool(WriteRecord&)> commit_record);
   // Returns false if it has dropped many and must be called again.
@@ -89,6 +93,7 @@ class WriteBackCache {
   [[nodiscard]] size_t get_waiting_move_count() const { return counts_[kMoving]; }
   // Returns the number of blocks whose write-back has not started.
   [[nodiscard]] size_t get_idle_block_count() const { return counts_[kIdle]; }
+  [[nodiscard]] size_t get_unsynced_block_count() const { return counts_[kUnsynced]; }
   [[nodiscard]] size_t get_relocation_count() const { return counts_[kAtHome]; }
 
  private:
@@ -101,6 +106,8 @@ class WriteBackCache {
     kMoving,
     kWritingBack,
     kWritingBackOldData,
+    kUnsynced,
+    kSyncing,
     kAtHome,
     kClean,
     kStateCount
@@ -123,6 +130,7 @@ class WriteBackCache {
 
   // Moves `entry` to the end of the queue of `state`.
   void set_state(Entry& entry, State state);
+  void move_entries(State source, State destination);
   // Returns nullptr if the eviction is complete.
   Entry* find_victim(Eviction eviction);
   void release_home(Entry& entry, std::vector<BlockRun>& freed_runs);

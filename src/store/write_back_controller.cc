@@ -31,6 +31,10 @@ constexpr size_t kMinGroupBlocks = 7;
 constexpr size_t kMaxWaitingMoves = 32;
 // The cache is emptied once no write has entered it for one to two of these periods.
 constexpr Duration kIdlePeriod = 1s;
+// Write-backs wait for a sync until the delay has passed, or they have this many blocks or this part of the free log.
+constexpr Duration kMaxSyncDelay = 50ms;
+constexpr size_t kMaxUnsyncedBlocks = 128;
+constexpr size_t kUnsyncedDivisor = 16;
 
 }  // namespace
 
@@ -48,7 +52,8 @@ WriteBackController::WriteBackController(Scheduler& scheduler, Device& device, c
                    compute_memory_budget(geometry, options.memory_limit_bytes).write_back_bytes / kBlockBytes)),
       handle_result_(std::move(handle_result)),
       cache_(index, geometry.log),
-      idle_timer_(scheduler, [this] { check_idleness(); }) {}
+      idle_timer_(scheduler, [this] { check_idleness(); }),
+      sync_timer_(scheduler, [this] { tasks_.spawn(run_sync()); }) {}
 
 double WriteBackController::compute_fill_fraction() const {
   return static_cast<double>(index_.get_data_block_count() + index_.get_retained_block_count()) /
@@ -78,6 +83,10 @@ bool WriteBackController::may_log() const {
 // The log thus takes at most about two thirds of the cells that it could have.
 size_t WriteBackController::get_limit_blocks() const {
   return std::min(memory_blocks_, 2 * allocator_.count_log_blocks() + kCellBlocks);
+}
+
+size_t WriteBackController::get_max_unsynced_blocks() const {
+  return std::min(kMaxUnsyncedBlocks, std::min(memory_blocks_, allocator_.count_log_blocks()) / kUnsyncedDivisor);
 }
 
 bool WriteBackController::can_move_blocks() const { return cache_.get_waiting_move_count() < kMaxWaitingMoves; }
@@ -156,6 +165,7 @@ void WriteBackController::start_write_backs() {
        eviction = get_urgent_eviction()) {
     tasks_.spawn(run_write_back(eviction, urgent_count_, nullptr));
   }
+  schedule_sync();
   is_short_of_blocks_ = false;
   if (!is_awaiting_permit_ && cache_.get_home_count() > 0) tasks_.spawn(run_paced_write_backs());
 }
@@ -179,10 +189,35 @@ Task<> WriteBackController::run_write_back(WriteBackCache::Eviction eviction, si
       std::clamp<size_t>(options_.pacing.get_max_request_bytes() / kBlockBytes, kMinGroupBlocks, kCellBlocks);
   WriteBackCache::WriteBack write_back =
       cache_.start_write_back(eviction, reclaimer_.get_reusable_number(), max_blocks);
+  // A sync for so few blocks would only delay their reuse.
+  const auto durability =
+      get_max_unsynced_blocks() < kCellBlocks ? Device::Durability::kOnCompletion : Device::Durability::kAfterSync;
   ++in_flight_count;
-  const Status status = co_await write_durably(device_, write_back.write.address, std::move(write_back.write.data));
+  const Status status =
+      co_await device_.write(to_byte_count(write_back.write.address), std::move(write_back.write.data), durability);
   --in_flight_count;
-  if (status.ok()) cache_.finish_write_back(write_back);
+  if (status.ok()) cache_.finish_write_back(write_back, durability);
+  handle_result_(status);
+}
+
+void WriteBackController::schedule_sync() {
+  const size_t block_count = cache_.get_unsynced_block_count();
+  if (block_count == 0 || is_syncing_) return;
+  if (is_short_of_blocks_ || block_count >= get_max_unsynced_blocks()) {
+    sync_timer_.cancel();
+    tasks_.spawn(run_sync());
+  } else if (!sync_timer_.is_pending()) {
+    sync_timer_.start_after(kMaxSyncDelay);
+  }
+}
+
+Task<> WriteBackController::run_sync() {
+  is_syncing_ = true;
+  cache_.start_sync();
+  Status status;
+  if (!FEDPOOL_PLANTED_BUG("store.relocate_unsynced_blocks")) status = co_await device_.sync();
+  is_syncing_ = false;
+  if (status.ok()) cache_.finish_sync();
   handle_result_(status);
 }
 

@@ -9,13 +9,13 @@
 namespace fedpool::store {
 
 // Decides which writes may use the log and how many blocks it holds, and runs the write-backs of a WriteBackCache.
-// These wait for a permit until the log is almost full.
+// These wait for a permit until the log is almost full. Many share one sync, because the log keeps their data durable.
 //
 // A write-back is a second device write. A half-empty device has enough holes for strays at a lower cost, so its
 // overwrites do not use the log, unless that has a device of its own.
 class WriteBackController {
  public:
-  // `handle_result` runs after each write-back, with the status of its device write, and when a move is ready.
+  // `handle_result` runs after each write-back and sync, with its status, and when a move is ready.
   WriteBackController(Scheduler& scheduler, Device& device, const Geometry& geometry, const BlockIndex& index,
                       BlockAllocator& allocator, BlockReclaimer& reclaimer, const StoreOptions& options,
                       std::function<void(const Status&)> handle_result);
@@ -49,6 +49,7 @@ class WriteBackController {
   [[nodiscard]] double compute_fill_fraction() const;
   // Returns the number of homes above which write-backs start without a permit.
   [[nodiscard]] size_t get_limit_blocks() const;
+  [[nodiscard]] size_t get_max_unsynced_blocks() const;
   // Both select the entries for one more write-back.
   [[nodiscard]] WriteBackCache::Eviction get_paced_eviction() const;
   [[nodiscard]] WriteBackCache::Eviction get_urgent_eviction() const;
@@ -57,6 +58,9 @@ class WriteBackController {
   Task<> run_paced_write_backs();
   // Counts itself in `in_flight_count`.
   Task<> run_write_back(WriteBackCache::Eviction eviction, size_t& in_flight_count, BackgroundPermit permit);
+  // Starts a sync of the finished write-backs, or the timer for it.
+  void schedule_sync();
+  Task<> run_sync();
   void check_idleness();
 
   Device& device_;
@@ -76,9 +80,11 @@ class WriteBackController {
   uint64_t displaced_count_ = 0;
   bool is_short_of_blocks_ = false;
   bool is_awaiting_permit_ = false;
+  bool is_syncing_ = false;
   bool has_recent_write_ = false;
   bool is_draining_ = true;
   Timer idle_timer_;
+  Timer sync_timer_;
   TaskScope tasks_;
 };
 

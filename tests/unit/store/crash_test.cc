@@ -469,11 +469,12 @@ TEST(StoreCrashTest, DetectsPlantedBugs) {
     EXPECT_GT(failures.size(), 0) << name;
     if (failures.size() > 0) detected_names.push_back(name);
   }
-  EXPECT_THAT(detected_names, testing::IsSupersetOf(
-                                  {"store.accept_torn_data", "store.checkpoint_later_leaves", "store.logged_skip_scan",
-                                   "store.paged_accept_torn_page", "store.paged_clear_ignores_pending",
-                                   "store.paged_discard_keeps_page", "store.plain_checksums",
-                                   "store.relocate_changed_blocks", "store.reuse_unconfirmed_blocks"}));
+  EXPECT_THAT(
+      detected_names,
+      testing::IsSupersetOf({"store.accept_torn_data", "store.checkpoint_later_leaves", "store.logged_skip_scan",
+                             "store.paged_accept_torn_page", "store.paged_clear_ignores_pending",
+                             "store.paged_discard_keeps_page", "store.plain_checksums", "store.relocate_changed_blocks",
+                             "store.relocate_unsynced_blocks", "store.reuse_unconfirmed_blocks"}));
 }
 
 }  // namespace

@@ -68,7 +68,7 @@ class CostHarness : public StoreHarness {
 
   // Returns the units per read, without the help of the cache.
   double measure_reads(uint64_t size) {
-    constexpr int kReadCount = 1000;
+    constexpr int kReadCount = 20000;  // The bound for 16 KiB is only 1% above the mean.
     simulation.advance_time(5s);
     device.get_counters() = {};
     for (int count = 0; count < kReadCount; ++count) EXPECT_OK(read(draw_range(size, 1)));
@@ -221,6 +221,15 @@ TEST(StoreCostTest, OversoldDeviceWritesNothingBackWhileStraysCostLess) {
   };
   EXPECT_EQ(count_write_backs(/*is_oversold=*/true), 0);
   EXPECT_GT(count_write_backs(/*is_oversold=*/false), 3000);
+}
+
+TEST(StoreCostTest, WriteBacksShareTheirSyncs) {
+  CostHarness harness(87, History::kFresh);
+  harness.measure_writes(1, 3000, kBatchWrites);
+  uint64_t& write_back_count = test_hooks::get_coverage_counts().at("store.write_back") = 0;
+  harness.measure_writes(1, 3000, kBatchWrites);
+  EXPECT_GT(write_back_count, 2500);
+  EXPECT_LE(harness.device.get_counters().sync_count, write_back_count / 16);
 }
 
 TEST(StoreCostTest, SingleFirstWritesStayWithinTheBoundOfOverwrites) {

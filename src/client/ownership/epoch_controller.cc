@@ -33,9 +33,9 @@ EpochController::EpochController(ShardLocator& locator, VolumeId volume_id, Writ
       read_settled_(std::move(read_settled)),
       epoch_opened_(state_.gateway.runtime),
       requests_finished_(state_.gateway.runtime) {
-  state_.gateway.router.add_owner(state_.owner_id, [this](replication::FrameType type, uint64_t epoch) {
+  state_.gateway.router.add_owner(state_.owner_id, [this](replication::FrameType type, uint64_t epoch, const Buffer& payload) {
     return type == replication::FrameType::kReleaseRequest ? handle_release_request(epoch)
-                                                           : handle_config_notice(epoch);
+                                                           : handle_config_notice(epoch, payload);
   });
   tasks_.spawn(run_epochs());
 }
@@ -93,7 +93,7 @@ Task<> EpochController::run_epochs() {
     }
     const RoutePtr route = state_.locator.get_route();
     const bool is_acquired = co_await acquire_epoch();
-    // After a notice, the first fence only learns the new config.
+    // A fence under an outdated config only learns the new one.
     if (is_acquired || route == state_.locator.get_route()) is_renewal_due_ = false;
     if (is_acquired) {
       if (!std::exchange(is_extension_expected_, false)) turn_.release();
@@ -201,6 +201,7 @@ Task<> EpochController::serve_epoch() {
   } else if ((has_seals || is_active()) && &ownership_->get_route() != state_.locator.get_route().get()) {
     is_renewal_due_ = true;
   }
+  apply_announced_config();
 }
 
 Task<> EpochController::wait_for_requests() {
@@ -211,6 +212,12 @@ Task<> EpochController::wait_for_requests() {
   if (history_) history_->start_draining();
   while (active_count_ > 0 || (history_ && history_->is_busy())) co_await requests_finished_.wait();
   history_.reset();
+}
+
+// An earlier call would end the epoch, and repeat the writes that the members have accepted.
+void EpochController::apply_announced_config() {
+  const std::string bytes = std::exchange(announced_config_, {});
+  if (proto::ShardConfig config; !bytes.empty() && config.ParseFromString(bytes)) state_.locator.apply_config(config);
 }
 
 void EpochController::release_epoch() {
@@ -224,9 +231,10 @@ bool EpochController::is_active() const {
          !state_.gateway.endpoint.get_round_trip().is_overloaded();
 }
 
-bool EpochController::handle_config_notice(uint64_t epoch) {
+bool EpochController::handle_config_notice(uint64_t epoch, const Buffer& config) {
   if (!has_open_epoch() || epoch != ownership_->get_epoch() || !is_active()) return false;
   FEDPOOL_COVER("client.epoch_renewed_after_notice");
+  if (announced_config_.empty()) announced_config_ = to_text(config);
   is_renewal_due_ = true;
   state_.changed.notify_all();
   return true;

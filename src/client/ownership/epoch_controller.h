@@ -52,10 +52,11 @@ class EpochController {
   void handle_failed_fence(const FenceResult& fence);
   Task<> serve_epoch();
   Task<> wait_for_requests();
+  void apply_announced_config();
   void release_epoch();
   // Both return whether they act on the frame.
   bool handle_release_request(uint64_t epoch);
-  bool handle_config_notice(uint64_t epoch);
+  bool handle_config_notice(uint64_t epoch, const Buffer& config);
   // Whether a further request is likely, and the fleet has time for a fence that none needs yet.
   [[nodiscard]] bool is_active() const;
   [[nodiscard]] bool has_open_epoch() const { return is_serving_ && !ownership_->has_ended(); }
@@ -73,6 +74,7 @@ class EpochController {
   bool is_release_requested_ = false;
   bool is_extension_expected_ = false;
   bool is_renewal_due_ = false;  // The next epoch is acquired even if no request waits for it.
+  std::string announced_config_;  // Serialized, from a notice for the epoch that is being served.
   TimePoint request_time_ = TimePoint::min();
   Duration seal_cleanup_delay_{};
   uint64_t served_epoch_count_ = 0;

@@ -1,4 +1,5 @@
 #include "client/ownership/ownership.h"
+#include "client/trial.h"  // TRIAL
 
 #include "base/check.h"
 #include "base/test_hooks.h"
@@ -11,9 +12,12 @@ namespace {
 // write, or sent at once after this many blocks.
 constexpr Duration kWatermarkDelay = 100ms;
 constexpr uint64_t kMinReleasedBlockCount = 256;
+// The watermark of fewer blocks is queued this much later, so that one frame serves several writes of a quiet shard.
+constexpr uint64_t kMinPromptBlockCount = 16;
+constexpr Duration kSparseWatermarkDelay = 2s;
 // The watermark of one block waits this long for another frame on its link, and that of n blocks 1/n as long. A packet
 // of its own costs a member as much as a request. See journal/sparse-traffic.md.
-constexpr Duration kMaxBlockDeferral = 10s;
+constexpr Duration kMaxBlockDeferral = 8s;
 
 uint64_t choose_epoch(const ShardRoute& route, uint64_t highest_epoch) {
   const uint64_t epoch = std::max(highest_epoch, replication::get_base_epoch(route.get_config().number()));
@@ -79,6 +83,7 @@ void Ownership::send_release(MemberSet members, uint16_t probe_flags, Duration m
   for (const size_t index : MemberIndices(members)) {
     header.grant_id = route_->get_grant_id(index);
     header.watermark = get_watermark(index);
+    tcount(12);  // TRIAL
     // A standby would repeat its hand-off until it has the watermark.
     route_->get_channel(index).get_link().defer_frame(get_object_bytes(header),
                                                       route_->get_standbys()[index] ? 0s : max_delay);
@@ -183,13 +188,19 @@ void Ownership::commit_write(UncommittedWrite& write) {
 }
 
 void Ownership::schedule_watermark(MemberSet members, uint64_t block_count) {
+  // A standby gets no further write that could carry the watermark.
+  const auto is_due = [this] {
+    return is_watermark_urgent_ || unreleased_block_count_ >= kMinPromptBlockCount ||
+           (unreleased_members_ & route_->get_standbys()).any();
+  };
+  const bool was_due = is_due();
   unreleased_members_ |= members;
   unreleased_block_count_ += block_count;
   is_watermark_urgent_ |= block_count == 0;
   if (unreleased_block_count_ >= kMinReleasedBlockCount && is_tail_empty()) {
     send_watermark();
-  } else if (!watermark_timer_.is_pending()) {
-    watermark_timer_.start_at(get_runtime().get_next_tick(kWatermarkDelay));
+  } else if (!watermark_timer_.is_pending() || is_due() != was_due) {
+    watermark_timer_.start_at(get_runtime().get_next_tick(kWatermarkDelay) + (is_due() || trial(5) ? 0s : kSparseWatermarkDelay));
   }
 }
 

@@ -1,4 +1,5 @@
 #include "client/quorum/hedge_policy.h"
+#include "client/trial.h"  // TRIAL
 
 #include <algorithm>
 
@@ -20,6 +21,13 @@ constexpr std::array kHedgesPerRequest{0.15, 0.25};  // By HedgeCause.
 // More links do not fall silent together, unless the cause is at this gateway.
 constexpr size_t kMaxSilentLinks = 2;
 constexpr double kMaxHedgeCredit = 100;
+// Hedges are suspended once the misses exceed this fraction of the requests by kMaxExcessMissCount. Below it, they add
+// only a few percent of the messages, and may still save the p99.
+constexpr double kToleratedMissFraction = 0.05;
+constexpr double kMaxExcessMissCount = 12;
+constexpr Duration kSuspensionTime = 250ms;
+// During a suspension, this is the first ping. Without its answer, a slow device would count as silent at kStallTime.
+constexpr Duration kSuspendedPingDelay = kStallTime / 2;
 // A request above the budget may wait in a queue, so it is hedged later.
 constexpr int kAboveBudgetDelayFactor = 8;
 // A hedge goes only to a member whose latency is below the hedge delay, or this many times below the wait so far.
@@ -34,6 +42,7 @@ void HedgePolicy::set_target_latency(Duration p99) {
 
 Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestOptions& options) const {
   if (options.is_above_rate) return hedge_delay_;
+  if (trial(2)) return hedge_delay_;  // TRIAL
   Duration latency{};
   Duration highest_p95{};
   for (const size_t index : MemberIndices(route.get_replicas())) {
@@ -46,20 +55,20 @@ Duration HedgePolicy::choose_hedge_delay(const ShardRoute& route, const RequestO
   return std::clamp(std::chrono::duration_cast<Duration>(latency * options.io_units), min_hedge_delay_, hedge_delay_);
 }
 
-MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet members,
-                                         const RequestOptions& options) const {
+MemberSet HedgePolicy::find_late_members(const ShardRoute& route, const RequestOptions& options, TimePoint now) const {
   // On a congested link, the requests that hedges abandon would accumulate without a bound.
   const Duration delay =
       route.get_link_backlog() +
       route.get_round_trip().extend_delay(
           options.is_above_budget ? kAboveBudgetDelayFactor * hedge_delay_ : hedge_delay_, rpc::kHedgeRoundTripCount);
-  MemberSet late = route.find_unresponsive(delay);
+  if (trial(3)) return route.find_unresponsive(kCertainSilence);  // TRIAL
+  MemberSet late = route.find_unresponsive(is_suspended(now) ? std::max(delay, kCertainSilence) : delay);
   const size_t member_count = route.get_members().size();
   Duration latency_sum{};
   for (size_t index = 0; index < member_count; ++index) {
     latency_sum += route.get_channel(index).get_expected_latency();
     // A server with a stalled disk answers pings, but sends no reply that could report its latency.
-    if (route.get_channel(index).are_writes_stalled(std::max(delay, kUnconditionalHedgeTime))) late.set(index);
+    if (route.get_channel(index).are_writes_unanswered(std::max(delay, kUnconditionalHedgeTime))) late.set(index);
   }
   for (size_t index = 0; index < member_count && latency_sum > 2 * delay; ++index) {
     const Duration latency = route.get_channel(index).get_expected_latency();
@@ -67,7 +76,7 @@ MemberSet HedgePolicy::find_late_members(const ShardRoute& route, MemberSet memb
   }
   // If most members seem late, the fleet or this gateway is overloaded, and duplicate requests would prolong that.
   if (2 * late.count() > member_count) late = route.find_unresponsive(std::max(delay, kCertainSilence));
-  return members & late;
+  return late;
 }
 
 size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candidates, Random& random) {
@@ -84,10 +93,22 @@ size_t HedgePolicy::choose_data_source(const ShardRoute& route, MemberSet candid
 void HedgePolicy::record_request() {
   for (size_t index = 0; index < hedge_credits_.size(); ++index)
     hedge_credits_[index] = std::min(kMaxHedgeCredit, hedge_credits_[index] + kHedgesPerRequest[index]);
+  excess_miss_count_ = std::max(0.0, excess_miss_count_ - kToleratedMissFraction);
+}
+
+void HedgePolicy::record_miss(TimePoint now) {
+  if (!trial(4)) return;  // TRIAL
+  if (is_suspended(now)) return;
+  excess_miss_count_ += 1;
+  if (excess_miss_count_ < kMaxExcessMissCount) return;
+  tcount(11);  // TRIAL
+  excess_miss_count_ = kMaxExcessMissCount;
+  suspension_end_time_ = now + kSuspensionTime;
 }
 
 bool HedgePolicy::try_spend_hedge(HedgeCause cause) {
   double& credit = hedge_credits_[static_cast<size_t>(cause)];
+  if (trial(3)) return false;  // TRIAL
   if (credit < 1) return false;
   credit -= 1;
   return true;
@@ -103,11 +124,14 @@ HedgeTimer::HedgeTimer(Scheduler& scheduler, HedgePolicy& policy, const ShardRou
       initial_link_backlog_(route.get_link_backlog()),
       start_time_(scheduler.get_time()),
       next_time_(start_time_ + delay_ + initial_link_backlog_),
-      late_members_(policy.find_late_members(route, route.get_all(), options)) {
+      may_record_miss_(!options.is_above_budget && options.trace != nullptr && !policy.is_suspended(start_time_)),
+      late_members_(policy.find_late_members(route, options, start_time_)) {
+  tcount(8); tcount(9, scheduler.get_scheduling_delay() / 1us); tcount(10, route.get_round_trip().get_median() / 1us);  // TRIAL
   if (options.is_above_budget) return;
   policy.record_request();
   // The first ping leaves one step before the longest hedge delay.
   next_time_ = std::min(next_time_, start_time_ + policy.get_hedge_delay() - policy.get_min_hedge_delay());
+  if (policy.is_suspended(start_time_)) next_time_ = std::max(next_time_, start_time_ + kSuspendedPingDelay);
 }
 
 MemberSet HedgeTimer::find_saturated_members(MemberSet pending) const {
@@ -130,31 +154,37 @@ MemberSet HedgeTimer::find_silent_links(MemberSet pending, Duration link_backlog
 }
 
 MemberSet HedgeTimer::advance(MemberSet pending, bool has_reply) {
+  tcount(6);  // TRIAL
   const Duration delay = has_reply ? delay_ : delay_ + initial_link_backlog_;
   const Duration link_backlog = has_reply ? 0s : route_.get_link_backlog();
   const Duration elapsed_time = get_elapsed_time();
-  const bool can_meet_target = !options_.is_above_budget && elapsed_time < 2 * policy_.get_hedge_delay();
-  next_time_ = scheduler_.get_time() +
-               (can_meet_target ? policy_.get_min_hedge_delay() : std::clamp(elapsed_time, delay, kMaxRetryInterval));
+  const TimePoint now = scheduler_.get_time();
+  const bool has_missed_target = elapsed_time >= 2 * policy_.get_hedge_delay();
+  if (has_missed_target && std::exchange(may_record_miss_, false)) policy_.record_miss(now);
+  const bool is_suspended = policy_.is_suspended(now);
+  const bool can_meet_target = !options_.is_above_budget && !has_missed_target && !is_suspended;
+  next_time_ = now + (can_meet_target ? policy_.get_min_hedge_delay() : std::clamp(elapsed_time, delay, kMaxRetryInterval));
   if (elapsed_time < delay) next_time_ = std::min(next_time_, start_time_ + delay);
 
   // Above its rate, a ping may wait behind the pool's own data.
   const bool may_be_queued = options_.is_above_budget || (options_.is_above_rate && !has_reply);
   const MemberSet silent = may_be_queued ? MemberSet() : find_silent_links(pending, link_backlog);
   const bool is_late = elapsed_time >= rpc::kHedgeRoundTripCount * route_.get_round_trip().get_median();
-  for (const size_t index : MemberIndices(is_late ? pending : MemberSet())) route_.get_channel(index).maybe_ping();
+  const bool should_ping = is_late && (!is_suspended || elapsed_time >= kSuspendedPingDelay);
+  for (const size_t index : MemberIndices(should_ping && !trial(0) ? pending : MemberSet())) route_.get_channel(index).maybe_ping();
   const bool may_hedge =
-      !options_.is_above_budget && silent.count() <= kMaxSilentLinks && link_backlog <= policy_.get_min_hedge_delay();
+      !options_.is_above_budget && !is_suspended && silent.count() <= kMaxSilentLinks && link_backlog <= policy_.get_min_hedge_delay();
   MemberSet newly_silent = silent & ~silent_members_;
   if (newly_silent.any() && !(may_hedge && policy_.try_spend_hedge(HedgeCause::kSilentLink))) newly_silent.reset();
   silent_members_ = (silent_members_ & pending) | newly_silent;
   late_members_ =
-      (late_members_ & pending) | silent_members_ | policy_.find_late_members(route_, route_.get_all(), options_);
+      (late_members_ & pending) | silent_members_ | policy_.find_late_members(route_, options_, now);
 
   if ((pending & ~late_members_).any() && is_late && elapsed_time >= delay &&
       (elapsed_time >= kUnconditionalHedgeTime || (may_hedge && policy_.try_spend_hedge(HedgeCause::kSlowMember)))) {
     late_members_ |= pending;
   }
+  if (trial(1)) return {};  // TRIAL
   return newly_silent;
 }
 

@@ -39,9 +39,9 @@ class HedgePolicy {
   // Returns that time for one request. It is shorter if the replicas nearly always answer sooner.
   [[nodiscard]] Duration choose_hedge_delay(const ShardRoute& route, const RequestOptions& options) const;
 
-  // Returns the members among `members` that are not expected to answer a new request in time.
-  [[nodiscard]] MemberSet find_late_members(const ShardRoute& route, MemberSet members,
-                                            const RequestOptions& options) const;
+  // Returns the members that are not expected to answer a new request in time.
+  [[nodiscard]] MemberSet find_late_members(const ShardRoute& route, const RequestOptions& options,
+                                            TimePoint now) const;
   // Returns the member among the nonempty `candidates` that should supply the data of a read.
   static size_t choose_data_source(const ShardRoute& route, MemberSet candidates, Random& random);
 
@@ -49,10 +49,18 @@ class HedgePolicy {
   void record_request();
   bool try_spend_hedge(HedgeCause cause);
 
+  // Records a request that has missed the target although it could be hedged. If that is frequent, the members share
+  // the cause, such as busy processors, and pings, duplicates and hedges only add to it. They are then suspended.
+  void record_miss(TimePoint now);
+  // While suspended, requests avoid only the members that are silent, stalled or far slower than the others.
+  [[nodiscard]] bool is_suspended(TimePoint now) const { return now < suspension_end_time_; }
+
  private:
   Duration hedge_delay_{};
   Duration min_hedge_delay_{};
   std::array<double, 2> hedge_credits_{};  // By HedgeCause.
+  double excess_miss_count_ = 0;           // Each request lowers it by the tolerated fraction of misses.
+  TimePoint suspension_end_time_ = TimePoint::min();
 };
 
 // The times at which one request pings, hedges and retries: in short steps until its target, and then at growing
@@ -86,6 +94,7 @@ class HedgeTimer {
   Duration initial_link_backlog_;
   TimePoint start_time_;
   TimePoint next_time_;
+  bool may_record_miss_;
   MemberSet late_members_;
   MemberSet silent_members_;  // Those that advance() has returned.
 };

@@ -1,4 +1,5 @@
 #include "client/quorum/member_requests.h"
+#include "client/trial.h"  // TRIAL
 
 namespace fedpool::client {
 namespace {
@@ -58,6 +59,8 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
   const uint64_t byte_count =
       header_.type == replication::FrameType::kRead ? header_.blocks.size() * kBlockBytes : data.size();
   channel.record_sent_units(1 + byte_count / kIoUnitBytes);
+  tcount(ownership_.get_route().get_standbys()[member_index] ? 7 : int(header_.type));  // TRIAL
+  if (is_prompt_write()) channel.record_sent_write();
   send_times_[member_index] = ownership_.get_runtime().get_time();
   send_frame(link, member_index, checksums, data);
 }
@@ -65,6 +68,7 @@ void MemberRequests::send_request(size_t member_index, const BlockChecksums& che
 void MemberRequests::duplicate_requests(MemberSet members, const BlockChecksums& checksums, const Buffer& data) {
   for (const size_t index : MemberIndices(members & pending_)) {
     if (const rpc::LinkPtr link = ownership_.get_route().get_channel(index).get_backup_link()) {
+      tcount(5);  // TRIAL
       send_frame(*link, index, checksums, data);
     }
   }
@@ -77,10 +81,7 @@ void MemberRequests::send_frame(rpc::Link& link, size_t member_index, const Bloc
   if (send_delay >= kMinUrgentSendDelay) header_.probe_flags |= replication::RequestHeader::kUrgent;
   if (is_timed_ && send_delay < kMaxTimedSendDelay && !is_deferrable()) header_.request_id |= kTimedFlag;
   if (send_delay < kStallTime && !is_deferrable()) header_.request_id |= kPromptFlag;
-  if (header_.type == replication::FrameType::kWrite && !is_deferrable()) {
-    header_.request_id |= kWriteFlag;
-    ownership_.get_route().get_channel(member_index).record_sent_write();
-  }
+  if (is_prompt_write()) header_.request_id |= kWriteFlag;
   header_.grant_id = ownership_.get_route().get_grant_id(member_index);
   header_.watermark = ownership_.get_watermark(member_index);
   header_.flags &= ~(replication::RequestHeader::kNoCopy | replication::RequestHeader::kNeedsFence);

@@ -60,6 +60,7 @@ class MemberRequests : private ReplyReceiver {
   [[nodiscard]] bool is_deferrable() const {
     return (header_.probe_flags & replication::RequestHeader::kDeferrable) != 0;
   }
+  [[nodiscard]] bool is_prompt_write() const { return header_.type == replication::FrameType::kWrite && !is_deferrable(); }
   void finish_request(size_t member_index, MemberSet& outcome);
 
   Ownership& ownership_;

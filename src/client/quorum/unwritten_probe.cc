@@ -24,7 +24,7 @@ Task<bool> probe_unwritten_blocks(Ownership& ownership, BlockRange blocks, Reque
   const HedgePolicy& policy = ownership.get_hedge_policy();
   // A dropped member returns, with its failed writes, if the shard loses its majority before it converges.
   if (route.get_config().has_dropped_member()) co_return false;
-  if (!route.is_write_quorum(members) || policy.find_late_members(route, members, options).any()) co_return false;
+  if (!route.is_write_quorum(members) || (members & policy.find_late_members(route, options, ownership.get_runtime().get_time())).any()) co_return false;
   const TimePoint deadline = ownership.get_runtime().get_time() + 2 * policy.get_hedge_delay();
   Ownership::Wakeup wakeup(ownership);
   VersionDetector detector;

@@ -53,12 +53,10 @@ void FrameRouter::remove_receiver(uint64_t request_id) {
 }
 
 void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) {
+  if (replication::is_sent_to_owner(replication::decode_object<FrameType>(header)))
+    return notify_owner(*link, header, payload);
   std::optional<replication::Reply> reply = replication::parse_reply(header, std::move(payload));
-  if (!reply) {
-    const std::optional<replication::Request> request = replication::parse_request(header, {});
-    if (request && replication::is_sent_to_owner(request->header.type)) notify_owner(*link, request->header);
-    return;
-  }
+  if (!reply) return;
   const uint64_t request_id = reply->header.request_id;
   if (request_id == DelayProber::kRequestId) return delay_prober_.handle_reply(*link);
   if (const auto channel = link_index_.find(link.get()); channel != link_index_.end()) {
@@ -68,8 +66,8 @@ void FrameRouter::handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer
     if ((request_id & ReplyReceiver::kPromptFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
       channel->second->record_request_latency(get_receiver_age(request_id));
     }
-    if ((request_id & ReplyReceiver::kWriteFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
-      channel->second->record_finished_write();
+    if ((request_id & ReplyReceiver::kWriteFlag) != 0) {
+      channel->second->record_write_reply(reply->header.status == replication::ReplyStatus::kOk);
     }
     if (request_id != 0) channel->second->record_queue_progress(!reply->blocks.data.empty());
     if ((request_id & ReplyReceiver::kTimedFlag) != 0 && reply->header.status == replication::ReplyStatus::kOk) {
@@ -97,9 +95,12 @@ void FrameRouter::handle_link_close(const rpc::LinkPtr& link) {
   }
 }
 
-void FrameRouter::notify_owner(rpc::Link& link, replication::RequestHeader header) {
+void FrameRouter::notify_owner(rpc::Link& link, ByteSpan header_bytes, const Buffer& payload) {
+  const std::optional<replication::Request> request = replication::parse_request(header_bytes, {});
+  if (!request) return;
+  replication::RequestHeader header = request->header;
   const auto owner = owners_.find(header.owner_id);
-  if (owner != owners_.end() && owner->second(header.type, header.version.epoch)) return;
+  if (owner != owners_.end() && owner->second(header.type, header.version.epoch, payload)) return;
   if (header.type != FrameType::kReleaseRequest) return;
   header.type = FrameType::kRelease;
   replication::send_request(link, header);

@@ -40,7 +40,7 @@ class FrameRouter : private rpc::FrameHandler {
  public:
   // Receives the frames that members send to an owner. Unless it returns true for a release request, the router
   // releases `epoch` at once.
-  using OwnerHandler = std::function<bool(replication::FrameType type, uint64_t epoch)>;
+  using OwnerHandler = std::function<bool(replication::FrameType type, uint64_t epoch, const Buffer& payload)>;
 
   FrameRouter(Scheduler& scheduler, rpc::Endpoint& endpoint);
   ~FrameRouter() override;
@@ -70,7 +70,7 @@ class FrameRouter : private rpc::FrameHandler {
   ReceiverSlot& get_slot(uint64_t number) { return receiver_slots_[number & (receiver_slots_.size() - 1)]; }
   void handle_frame(const rpc::LinkPtr& link, ByteSpan header, Buffer payload) override;
   void handle_link_close(const rpc::LinkPtr& link) override;
-  void notify_owner(rpc::Link& link, replication::RequestHeader header);
+  void notify_owner(rpc::Link& link, ByteSpan header_bytes, const Buffer& payload);
 
   Scheduler& scheduler_;
   rpc::Endpoint& endpoint_;

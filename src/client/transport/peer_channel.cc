@@ -1,4 +1,5 @@
 #include "client/transport/peer_channel.h"
+#include "client/trial.h"  // TRIAL
 
 #include "replication/wire.h"
 
@@ -83,6 +84,18 @@ void PeerChannel::record_queue_progress(bool has_data) {
   }
 }
 
+void PeerChannel::record_sent_write() {
+  write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time());
+  if (unanswered_write_count_++ == 0) write_queue_progress_time_ = scheduler_.get_time();
+}
+
+void PeerChannel::record_write_reply(bool is_stored) {
+  unanswered_write_count_ -= unanswered_write_count_ > 0;
+  if (!is_stored) return;
+  write_wait_start_time_ = TimePoint::max();
+  write_queue_progress_time_ = scheduler_.get_time();
+}
+
 void PeerChannel::record_progress(Duration latency) {
   if (latency >= kMinBacklogLatency) progress_end_time_ = scheduler_.get_time() + kProgressTimeout;
 }
@@ -110,6 +123,7 @@ void PeerChannel::record_latency(Duration latency) {
 
 void PeerChannel::record_close() {
   ping_time_.reset();
+  unanswered_write_count_ = 0;
   link_index_.erase(link_.get());
   has_failed_ = true;
   unanswered_since_.reset();
@@ -163,6 +177,7 @@ void PeerChannel::maybe_ping() {
   // A second ping on the same link cannot be answered sooner, and in an overload their number grows with the latency.
   if (ping_time_ || link.is_closed()) return;
   ping_time_ = scheduler_.get_time();
+  tcount(4);  // TRIAL
   unit_count_since_ping_ = 0;
   replication::send_request(link, {.type = replication::FrameType::kPing});
 }

@@ -46,8 +46,9 @@ class PeerChannel {
   // Records the reply to any request other than a ping.
   void record_queue_progress(bool has_data);
   void record_sent_units(uint64_t unit_count) { unit_count_since_ping_ += unit_count; }
-  void record_sent_write() { write_wait_start_time_ = std::min(write_wait_start_time_, scheduler_.get_time()); }
-  void record_finished_write() { write_wait_start_time_ = TimePoint::max(); }
+  // Both are for the writes on get_link().
+  void record_sent_write();
+  void record_write_reply(bool is_stored);
   // Counts the payload of the writes whose replies are still needed. `byte_count` may be negative.
   void add_awaited_bytes(int64_t byte_count) { awaited_bytes_ += byte_count; }
   // Closes the link if new requests would wait for seconds behind writes whose replies are not needed.
@@ -55,6 +56,11 @@ class PeerChannel {
   // Whether the server has finished no write for `timeout`, although one was sent.
   [[nodiscard]] bool are_writes_stalled(Duration timeout) const {
     return scheduler_.get_time() - timeout >= write_wait_start_time_;
+  }
+  // As are_writes_stalled(), without the writes that were refused or lost with a link, and later in an overload.
+  [[nodiscard]] bool are_writes_unanswered(Duration timeout) const {
+    return unanswered_write_count_ > 0 &&
+           scheduler_.get_time() - write_queue_progress_time_ >= timeout + get_overload_latency();
   }
   void set_expected_latency(Duration latency) {
     expected_latency_ = latency;
@@ -116,6 +122,8 @@ class PeerChannel {
   TimePoint stall_end_time_ = TimePoint::min();
   TimePoint congestion_end_time_ = TimePoint::min();
   TimePoint write_wait_start_time_ = TimePoint::max();
+  uint64_t unanswered_write_count_ = 0;
+  TimePoint write_queue_progress_time_;  // When a write was last stored, or sent while none was unanswered.
   TimePoint late_reply_time_ = TimePoint::min();
   TimePoint overload_end_time_ = TimePoint::min();
   RecentLatencies latencies_;

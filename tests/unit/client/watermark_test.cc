@@ -30,9 +30,24 @@ TEST_F(IdleWatermark, OfALargeWriteIsSentWithinASecond) {
 TEST_F(IdleWatermark, IsSentWithTheNextRequestOnItsLink) {
   Gateway& gateway = add_gateway();
   ASSERT_OK(write_blocks(gateway, 0, 1));
-  ASSERT_EQ(count_retaining_servers(1s), 3);
+  ASSERT_EQ(count_retaining_servers(3s), 3);
   gateway.context.router.get_channel(config.replicas(0).server().address())->maybe_ping();
   EXPECT_EQ(count_retaining_servers(1s), 2);
+}
+
+TEST_F(IdleWatermark, OfOneBlockWaitsForTheNextWriteToCarryIt) {
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  simulation.advance_time(1s);
+  ASSERT_EQ(read_block(gateway, 0), 1);
+  EXPECT_EQ(count_retaining_servers(500ms), 3);
+}
+
+TEST_F(IdleWatermark, OfALargeWriteDoesNotWaitForThatOfAnEarlierSmallOne) {
+  Gateway& gateway = add_gateway();
+  ASSERT_OK(write_blocks(gateway, 0, 1));
+  ASSERT_OK(write_blocks(gateway, 1, 1, 32));
+  EXPECT_EQ(count_retaining_servers(1s), 0);
 }
 
 TEST_F(IdleWatermark, IsSentAtTheEndOfTheEpoch) {

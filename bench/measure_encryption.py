@@ -12,9 +12,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 
+from harness.key_directory import KEY_PROGRAM, create_key_directory
 from harness.fleet import Fleet, run_fleet
 
-KEY_PROGRAM = Path(__file__).resolve().parents[1] / "packaging/fedpool-key-directory"
 POOL_FLAGS: dict[str, list[str]] = {"plain": [], "encrypted": ["--encrypt"]}
 WORKLOADS = [("write", 4096, 32), ("read", 4096, 32), ("write", 1 << 20, 4), ("read", 1 << 20, 4)]
 REPETITION_COUNT = 5
@@ -42,7 +42,7 @@ def main() -> None:
     build_directory = Path(sys.argv[1])
     with run_fleet(build_directory / "fedpool") as fleet:
         fleet.cli.environment |= {"FEDPOOL_KEY_DIR": str(fleet.directory / "keys"), "FEDPOOL_ENCRYPT_LOCAL_LINKS": "1"}
-        (fleet.directory / "keys").mkdir()
+        create_key_directory(fleet.directory / "keys")
         fleet.start_cluster(3, iops=2_000_000, bandwidth="32GiB/s")
         fleet.add_gateway("host", key_command=KEY_PROGRAM, threads=1, io_threads=0)
         for name, flags in POOL_FLAGS.items():

@@ -12,6 +12,7 @@ import pytest
 from guest.machine import REPOSITORY, build_initramfs, start_guest
 from guest.test_guest import VOLUME_MIB, check_final_image, import_file_system
 from guest.test_vhost_user import make_qemu_options, wait_for_progress
+from harness.key_directory import KEY_PROGRAM, create_key_directory, list_key_files
 from harness.blocks import BLOCK_BYTES, MIB, count_versions, fill_range, read_blocks, write_blocks
 from harness.fleet import Fleet, run_fleet
 from harness.logs import print_log_tails
@@ -63,9 +64,9 @@ class Loads:
 def fleet(get_release_binary: Callable[[str], Path], tmp_path: Path) -> Iterator[Fleet]:
     """Runs the previous release. Each loaded volume has version 1 in all blocks."""
     with run_fleet(get_release_binary(PREVIOUS_RELEASE), log_directory=tmp_path) as fleet:
-        (tmp_path / "keys").mkdir()
+        create_key_directory(tmp_path / "keys")
         fleet.cli.environment["FEDPOOL_KEY_DIR"] = str(tmp_path / "keys")
-        fleet.gateway_flags["key_command"] = REPOSITORY / "packaging/fedpool-key-directory"
+        fleet.gateway_flags["key_command"] = KEY_PROGRAM
         fleet.define_racks(len(RACKS), 2)
         fleet.add_log_device("r0s0", 16 * MIB)
         fleet.start_cluster()
@@ -162,4 +163,4 @@ def test_upgrade_fails_no_request(fleet: Fleet, binary: Path, tmp_path: Path, ga
         expected = {version: len(LOADED_OFFSETS), 1: VOLUME_BYTES // BLOCK_BYTES - len(LOADED_OFFSETS)}
         assert count_versions(fleet.connect_volume(export_name)) == expected, export_name
     fleet.cli.run("volume", "delete", "secret/disk", "--force")
-    wait_until(lambda: not any((tmp_path / "keys").iterdir()), "the destruction of the key")
+    wait_until(lambda: not list_key_files(tmp_path / "keys"), "the destruction of the key")

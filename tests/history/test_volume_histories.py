@@ -10,6 +10,7 @@ from queue import Empty, SimpleQueue
 
 import pytest
 
+from harness.key_directory import KEY_PROGRAM, create_key_directory
 from harness.cli import CommandError
 from harness.fleet import Fleet, run_fleet
 from harness.waiting import wait_for_manager, wait_until
@@ -19,7 +20,6 @@ from history.test_host_histories import REBOOT_FAULTS, RECOVERY_FAULTS
 from history.test_store_histories import CLIENT_FAULTS, CRASH_FAULTS, HOST_FAULTS, StoreSchedule, StoreTopology
 from history.volume_family import VolumeFamily, count_rollback_starts
 
-KEY_PROGRAM = Path(__file__).parents[2] / "packaging/fedpool-key-directory"
 FAMILY_COUNT = 4
 OTHER_POOL_NAME = "other"
 MANAGER_FAULTS = ["fail_managers_during_copies", "isolate_manager_with_gateway"]
@@ -73,7 +73,7 @@ class VolumeSchedule(StoreSchedule):
     # Set-up and load.
 
     def start_cluster(self) -> None:
-        self.key_directory.mkdir()
+        create_key_directory(self.key_directory)
         self.marker_directory.mkdir()
         self.violation_path.touch()
         self.key_program.write_text(

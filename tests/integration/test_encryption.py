@@ -17,12 +17,12 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from harness.blocks import BLOCK_BYTES, MIB
 from harness.endpoints import add_http_gateway
+from harness.key_directory import KEY_PROGRAM, create_key_directory, list_key_files
 from harness.fleet import Fleet
 from harness.nbd_clients import connect_libnbd, run_client
 from harness.waiting import wait_for_listener, wait_until
 from vhost_front_end import FrontEnd
 
-KEY_PROGRAM = Path(__file__).parents[2] / "packaging/fedpool-key-directory"
 VOLUME_BYTES = 4 * MIB
 MARKER = b"tenant's marker!"
 MARKER_BLOCK = MARKER * (BLOCK_BYTES // len(MARKER))
@@ -30,7 +30,7 @@ MARKER_BLOCK = MARKER * (BLOCK_BYTES // len(MARKER))
 
 def write_key_program(fleet: Fleet, name: str, first_line: str = "") -> Path:
     """Return a program that runs `first_line`, and then stores keys in fleet.directory/NAME."""
-    (fleet.directory / name).mkdir(exist_ok=True)
+    create_key_directory(fleet.directory / name)
     path = fleet.directory / f"{name}.sh"
     path.write_text(f'#!/bin/sh\n{first_line}\nFEDPOOL_KEY_DIR={fleet.directory / name} exec {KEY_PROGRAM} "$@"\n')
     path.chmod(0o700)
@@ -60,7 +60,7 @@ def count_disks_with(fleet: Fleet, data: bytes) -> int:
 
 
 def list_key_paths(fleet: Fleet, name: str = "keys") -> list[Path]:
-    return sorted((fleet.directory / name).iterdir())
+    return list_key_files(fleet.directory / name)
 
 
 def get_refusal(fleet: Fleet, gateway_name: str) -> str:
@@ -230,12 +230,31 @@ def test_rollback_needs_no_key(fleet: Fleet) -> None:
 
 def test_key_program_fails_below_a_mount_point_that_is_not_mounted(tmp_path: Path) -> None:
     directory = tmp_path / "share/keys"
-    directory.mkdir(parents=True)
+    create_key_directory(directory)
     environment = os.environ | {"FEDPOOL_KEY_DIR": str(directory), "LIBMOUNT_FSTAB": str(tmp_path / "fstab")}
     for mount_point, exit_code in ((tmp_path / "share", 1), (directory, 1), (tmp_path / "other", 0)):
         (tmp_path / "fstab").write_text(f"server:/keys {mount_point} nfs defaults 0 0\n")
         assert subprocess.run([KEY_PROGRAM, "create", "ab-1"], env=environment, check=False).returncode == exit_code
         assert (directory / "ab-1").exists() == (exit_code == 0)
+
+
+def test_first_key_of_a_cluster_is_not_stored_below_a_mount_point(loopback_fleet: Fleet) -> None:
+    """The mount point is not in /etc/fstab. Replacing the directory stands for the later mount."""
+    fleet, directory = loopback_fleet, loopback_fleet.directory / "keys"
+    directory.mkdir()
+    fleet.cli.environment["FEDPOOL_KEY_DIR"] = str(directory)
+    fleet.gateway_flags["key_command"] = KEY_PROGRAM
+    fleet.start_cluster(1)
+    fleet.cli.run("pool", "create", "db", "--capacity=4MiB", "--iops=100", "--p99=5s", "--copies=1", "--encrypt")
+    fleet.cli.run("volume", "create", "db/disk", "--size=1MiB")
+    with pytest.raises(nbd.Error):
+        fleet.connect_volume("db/disk")
+    assert "unless a file system is missing there" in fleet.read_log("gateway")
+    directory.rmdir()
+    create_key_directory(directory)
+    fleet.connect_volume("db/disk").pwrite(MARKER_BLOCK, 0)
+    fleet.restart_processes("gateway")
+    assert fleet.connect_volume("db/disk").pread(BLOCK_BYTES, 0) == MARKER_BLOCK
 
 
 def test_previous_release_destroys_no_key(fleet: Fleet, get_release_binary: Callable[[str], Path]) -> None:

@@ -31,23 +31,6 @@ def test_pool_that_its_volumes_fill_gets_far_more_iops(loopback_fleet: Fleet) ->
         loopback_fleet.wait_for_healthy_pool("db", timeout_s=45)
 
 
-def test_first_key_of_a_cluster_is_not_stored_below_a_mount_point(loopback_fleet: Fleet) -> None:
-    """The mount point is not in /etc/fstab. Renaming the directory stands for the later mount."""
-    fleet, directory = loopback_fleet, loopback_fleet.directory / "keys"
-    directory.mkdir()
-    fleet.cli.environment["FEDPOOL_KEY_DIR"] = str(directory)
-    fleet.gateway_flags["key_command"] = Path(__file__).parents[2] / "packaging/fedpool-key-directory"
-    fleet.start_cluster(1)
-    fleet.cli.run("pool", "create", "db", "--capacity=4MiB", "--iops=100", "--p99=5s", "--copies=1", "--encrypt")
-    fleet.cli.run("volume", "create", "db/disk", "--size=1MiB")
-    assert write_blocks(fleet.connect_volume("db/disk"), 1, [0]) == {0: 1}
-    directory.rename(fleet.directory / "hidden")
-    directory.mkdir()
-    fleet.restart_processes("gateway")
-    with expect_known_issue(nbd.Error, "nbd_connect_uri"):
-        fleet.connect_volume("db/disk")
-
-
 def test_repair_ends_although_an_unsettled_block_is_corrupt(loopback_fleet: Fleet) -> None:
     fleet = loopback_fleet
     fleet.start_cluster(rack_count=5, capacity="64MiB")

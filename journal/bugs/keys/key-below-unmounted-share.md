@@ -11,7 +11,8 @@
 - **Cost:** The first attachment of a volume takes one more call of the key program. The cluster's first key needs the
   directory and every encrypted pool.
 - **Test:** `Encryption.EmptyKeyServiceGetsNoKeyWhileAnotherPoolHasOne`.
-- **Open:** a second tester showed the remainder: the cluster's first key, below a mount point that is not in `/etc/fstab`
-  (`test_first_key_of_a_cluster_is_not_stored_below_a_mount_point`). That directory equals the correct one of a single host,
-  so only a marker from the operator can tell them apart. That was built: the program refused an empty directory that is no mount
-  point. The tester's script then passed, but 9 of the tests that follow the manual of 0.5.0 got no first key. It is not merged.
+- **The first key:** a second model-run tester showed the remainder: the cluster's first key, below a mount point that is not in `/etc/fstab`.
+  That directory equals the correct one of a single host, so only the operator can tell them apart. The program now creates no key in an empty
+  directory that is no mount point, and its error names the marker file `.fedpool-keys`.
+- **Its cost:** one `touch` in the set-up. A directory of 0.5.0 needs it only once it has no key left.
+- **Its test:** `test_first_key_of_a_cluster_is_not_stored_below_a_mount_point`.
